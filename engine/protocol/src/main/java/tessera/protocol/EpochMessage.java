@@ -136,8 +136,7 @@ public sealed interface EpochMessage {
    * @param leaving the members that will then be gone
    * @param loaded whether the epoch has finished loading
    */
-  record Prepare(int[] nextOwners, int[] leaving, boolean loaded)
-      implements EpochMessage {}
+  record Prepare(int[] nextOwners, int[] leaving, boolean loaded) implements EpochMessage {}
 
   /**
    * Up the tree: a subtree has done what it can for the move, and whether it got all that it asked

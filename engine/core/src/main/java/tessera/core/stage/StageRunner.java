@@ -46,7 +46,9 @@ public final class StageRunner {
   /** Whether the last command began such an epoch's first tasks. */
   private boolean recovering;
 
-  /** How many such epochs outlived that step. Workers that go together end several epochs at once. */
+  /**
+   * How many such epochs outlived that step. Workers that go together end several epochs at once.
+   */
   private int recoveries;
 
   public StageRunner(LocalFiles files) {

@@ -137,8 +137,9 @@ public final class Stages {
 
   /**
    * From the job's second recovery on, and if the disks have ample room, has a second worker hold
-   * each result that exists, unless the job's store is to have it. The next death then costs a copy, and not the result's whole lineage.
-   * Copying costs less than one such recovery, but a job with a single fault would gain nothing.
+   * each result that exists, unless the job's store is to have it. The next death then costs a
+   * copy, and not the result's whole lineage. Copying costs less than one such recovery, but a job
+   * with a single fault would gain nothing.
    */
   public void replicateUnderChurn(Stage stage) {
     int workers = placement().workers();

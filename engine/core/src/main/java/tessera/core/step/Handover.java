@@ -18,11 +18,7 @@ import tessera.protocol.Placement;
  * @param loaded whether this epoch has finished loading
  */
 public record Handover(
-    Placement placement,
-    int worker,
-    int[] nextOwners,
-    int[] leaving,
-    boolean loaded) {
+    Placement placement, int worker, int[] nextOwners, int[] leaving, boolean loaded) {
   /**
    * What waiting for a giver's answer throws if that is empty: it no longer has what it offered.
    */
@@ -61,8 +57,8 @@ public record Handover(
   }
 
   /**
-   * The workers that share what a leaving one holds apart from its partitions, ascending. They
-   * are those that get its partitions, so that it needs no more connections.
+   * The workers that share what a leaving one holds apart from its partitions, ascending. They are
+   * those that get its partitions, so that it needs no more connections.
    */
   private int[] heirsOf(int giver) {
     if (!isLeaving(giver)) {

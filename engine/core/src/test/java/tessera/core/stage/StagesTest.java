@@ -378,6 +378,23 @@ class StagesTest {
     assertThat(computed).containsExactly(true, true, true, false, false);
   }
 
+  @Test
+  void workersThatGoTogetherAreOneRecovery() {
+    List<StageRunner> workers = workers(6);
+    sums(epoch(workers));
+    for (int deaths = 1; deaths < 3; deaths++) {
+      epoch(workers.subList(deaths, 6)).require(MAP);
+    }
+    ThreadedWorkers steps = inTurn(workers.subList(3, 6));
+    Stages stages = new Stages(steps);
+    assertThat(sums(stages)).isEqualTo(SUMS);
+    int before = steps.steps;
+
+    stages.replicateUnderChurn(SUM);
+
+    assertThat(steps.steps).isEqualTo(before);
+  }
+
   /** The task waits until it is interrupted, or is given a permit. */
   private Semaphore endEpochInFirstTask(StageRunner worker) {
     Semaphore gate = new Semaphore(0);

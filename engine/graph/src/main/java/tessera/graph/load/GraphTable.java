@@ -260,7 +260,8 @@ public final class GraphTable implements KernelInput, KeyRanges {
       throws IOException {
     boolean complete = handover.loaded() && settled;
     if (complete) {
-      writeFiles(each -> handover.nextOwners()[each] != handover.worker(), threads);
+      IntPredicate kept = each -> handover.nextOwners()[each] == handover.worker();
+      writeFiles(builder().droppedKeeping(kept)::get, threads);
     }
     adoption.fetch(handover, usedByRounds, threads);
     int[] adopted = handover.adopted();

@@ -13,7 +13,6 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import tessera.api.Partitioner;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.step.InputTable;

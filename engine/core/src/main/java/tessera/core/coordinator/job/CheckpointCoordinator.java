@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import tessera.protocol.JobSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +27,7 @@ import tessera.core.store.SharedFiles;
 import tessera.core.store.StoreLayout;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 
 /**
@@ -47,7 +47,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private final Environment environment;
   private final JobMetadata metadata;
   private final JobCompletion completion;
- private final Experience experience;
+  private final Experience experience;
   private final Optional<SharedFiles> shared;
   final Dataset dataset;
   private final SavedHistory history;
@@ -83,8 +83,12 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private Optional<Field> slowest = Optional.empty();
 
   CheckpointCoordinator(
-      Environment environment, JobMetadata metadata, JobCompletion completion, Experience experience, int pageBytes) {
- this.experience = experience;
+      Environment environment,
+      JobMetadata metadata,
+      JobCompletion completion,
+      Experience experience,
+      int pageBytes) {
+    this.experience = experience;
     this.environment = environment;
     this.metadata = metadata;
     this.completion = completion;
@@ -130,7 +134,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   void restored(List<SegmentSearch.BadCopy> bad) {
     Optional<Manifest> from = metadata.checkpoint.get();
     hasRestored = true;
- savedNanos = now();
+    savedNanos = now();
     state.resumed(from, now());
     currentCut =
         from.map(saved -> new ConsistentCut(saved.round(), restoredHistory()))
@@ -364,7 +368,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
         && (due || wanted || outputWaitsUntil.isPresent() || calls.needsCheckpoint())) {
       long id = state.begin(currentCut.round(), history.begin(currentCut.history()), now());
       calls.cut();
- savedNanos = now();
+      savedNanos = now();
 
       save(id, participants.orElseThrow(), state.base());
       unsaved = false;

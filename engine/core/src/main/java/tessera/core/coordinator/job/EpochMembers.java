@@ -53,7 +53,8 @@ final class EpochMembers {
       MemberRanks ranks,
       JobMetadata metadata,
       ExecutorAllocation executors,
-      JobHealth health, Experience experience) {
+      JobHealth health,
+      Experience experience) {
     this.clock = clock;
     this.experience = experience;
     this.ranks = ranks;

@@ -92,7 +92,8 @@ public final class Jobs {
     // Tests make the pages small, so that short histories have some too.
     int pageBytes = Math.clamp(shuffleSettings.inFlightBytes(), 64, SavedHistory.PAGE_BYTES);
     var experience = new Experience(clock);
- var checkpoints = new CheckpointCoordinator(environment, metadata, completion, experience, pageBytes);
+    var checkpoints =
+        new CheckpointCoordinator(environment, metadata, completion, experience, pageBytes);
     var health =
         new JobHealth(ledger, metadata.id, metadata.spec().memoryBytes(), metadata.job().serves());
     var executors = new ExecutorAllocation(failureDetector, clock, metadata, health);

@@ -23,6 +23,9 @@ final class Newcomers {
   /** However much newcomers would add, they first show for this many set-ups that they stay. */
   private static final int SET_UPS_OF_PROOF = 4;
 
+  /** How long an executor usually takes to start, at most. */
+  private static final int START_TICKS = 2 * Ticks.PER_SECOND;
+
   /** What a new epoch costs a load: the tasks that are running. */
   private static final double INTERRUPTION_TICKS = 0.5 * Ticks.PER_SECOND;
 
@@ -49,6 +52,13 @@ final class Newcomers {
 
   List<Member> among(List<Member> workers) {
     return workers.stream().filter(each -> !members.contains(each)).toList();
+  }
+
+  /** Whether a worker has only just come, and will be ready in a moment. */
+  boolean areStillStarting(ExecutorAllocation executors) {
+    return among(ledger.eligible()).stream()
+        .anyMatch(
+            each -> ledger.ticksAlive(each) < START_TICKS && executors.executorOn(each).isEmpty());
   }
 
   /** Whether a first load should go on with these workers. */

@@ -129,7 +129,8 @@ final class Readiness {
     if (!metadata.job().serves() && !mayBeDialling() && fallback.doWithout(alive, why)) {
       return Optional.empty();
     }
-    return waitOrDiscard(why) && !reloadsMeanwhile() ? Optional.of(
+    return waitOrDiscard(why) && !reloadsMeanwhile()
+        ? Optional.of(
             "waiting for " + absent + ", which hold part of its checkpoint" + fallback.offer())
         : Optional.empty();
   }
@@ -187,7 +188,7 @@ final class Readiness {
   /** Makes the next wait for missing files a full one. */
   void resetTimeout() {
     holdersWereAbsent = false;
- hasReloaded = false;
+    hasReloaded = false;
     missedSinceTick = -1;
   }
 }

@@ -333,8 +333,7 @@ final class Rebalancing {
     next.aimAt(Optional.of(owners), true);
     int[] ranks = leaving.stream().mapToInt(members::indexOf).toArray();
     barrier.prepare(
-        new EpochMessage.Prepare(
-            Assignment.survivingOwners(owners, members), ranks, restored));
+        new EpochMessage.Prepare(Assignment.survivingOwners(owners, members), ranks, restored));
   }
 
   /** A serving job's input is in its checkpoints. */
@@ -372,10 +371,12 @@ final class Rebalancing {
         || calledOff
         || !Set.copyOf(chosen).containsAll(members)
         || barrier.isPreparing()
-        || health.hasOpenSuspicion(members)) {
+        || health.hasOpenSuspicion(members)
+        || (hasInputToFetch() && newcomers.areStillStarting(executors))) {
       return Optional.empty();
     }
-    Optional<Owners> better = next.aim().or(() -> propose(chosen));
+    Optional<Owners> better =
+        next.aim().map(aim -> withLatecomers(aim, chosen)).or(() -> propose(chosen));
     if (better.isEmpty()) {
       return Optional.empty();
     }
@@ -391,6 +392,13 @@ final class Rebalancing {
     health.takeBack(joining);
     next.aimAt(better, !prepares);
     return Optional.of(new PendingMove(cause, now, List.of()));
+  }
+
+  /** A move of their own would cost nearly as much again. */
+  private static Owners withLatecomers(Owners aim, List<Member> chosen) {
+    return Set.copyOf(aim.members()).containsAll(chosen)
+        ? aim
+        : Assignment.spread(aim, chosen, Member::threads);
   }
 
   private Optional<Owners> propose(List<Member> chosen) {
