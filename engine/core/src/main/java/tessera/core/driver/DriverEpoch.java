@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.core.checkpoint.RestorePlan;
@@ -115,6 +116,7 @@ public final class DriverEpoch {
   /** Whether the last step was a round of an iteration. */
   private boolean iterating;
 
+  private final List<CompletableFuture<Boolean>> besideLoad = new ArrayList<>();
   private boolean resumesLoad;
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false, 0);
@@ -222,6 +224,7 @@ public final class DriverEpoch {
               ? saving.withCountsOfParsing(index, table.load(stepsOf(index), Optional.empty()))
               : table.load(stepsOf(index), start.inputs.map(all -> all.loaded().get(index))));
     }
+    besideLoad.forEach(leader.scope::await);
     return new DriverMessage.Loaded(inputs, new Origin(Outline.of(job), plan.pathsByName()), saved);
   }
 
@@ -397,6 +400,18 @@ public final class DriverEpoch {
       @Override
       public void doing(String activity) {
         place = "loading: " + activity;
+      }
+
+      @Override
+      public void beside(Steps.Check work) {
+        CompletableFuture<Boolean> done = new CompletableFuture<>();
+        besideLoad.add(done);
+        leader.scope.start(
+            "check",
+            () -> {
+              work.run();
+              done.complete(true);
+            });
       }
 
       @Override

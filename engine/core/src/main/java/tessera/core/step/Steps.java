@@ -1,5 +1,6 @@
 package tessera.core.step;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
@@ -20,6 +21,12 @@ public interface Steps {
    */
   record StorePlace(String prefix, boolean mayHoldAny) {}
 
+  /** See {@link #beside}. */
+  @FunctionalInterface
+  interface Check {
+    void run() throws IOException;
+  }
+
   Placement placement();
 
   default Optional<StorePlace> store() {
@@ -33,6 +40,14 @@ public interface Steps {
    * @param own what only certain workers are told, by worker; the others get an empty array
    */
   byte[] run(byte[] common, Map<Integer, byte[]> own);
+
+  /**
+   * Does some work in the driver while steps go on. The load ends only when it has, and fails if it
+   * throws.
+   */
+  default void beside(Check work) throws IOException {
+    work.run();
+  }
 
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
@@ -98,6 +113,11 @@ public interface Steps {
       @Override
       public Optional<StorePlace> store() {
         return all.store();
+      }
+
+      @Override
+      public void beside(Check work) throws IOException {
+        all.beside(work);
       }
 
       @Override

@@ -11,6 +11,7 @@ import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.core.step.Steps;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.EdgeSurvey;
 import tessera.formats.edges.LinkRules;
@@ -35,12 +36,17 @@ public final class OptionCheck {
           FormatOption.SEPARATOR,
           FormatOption.COMMENT);
 
+  /** A driver's first reads of a store take seconds, which a long load does not wait for. */
+  private static final long LARGE_BYTES = 1L << 30;
+
   private final GraphInput input;
   private final FileStore store;
   private final Consumer<String> notes;
+  private final Steps steps;
   private boolean done;
 
-  public OptionCheck(GraphInput input, FileStore store, Consumer<String> notes) {
+  public OptionCheck(GraphInput input, FileStore store, Consumer<String> notes, Steps steps) {
+    this.steps = steps;
     this.input = input;
     this.store = store;
     this.notes = notes;
@@ -54,6 +60,17 @@ public final class OptionCheck {
       return;
     }
     done = true;
+    Steps.Check work = () -> check(saved, edges, changes, vertices);
+    if (edges.stream().mapToLong(Split::bytes).sum() < LARGE_BYTES) {
+      work.run();
+    } else {
+      steps.beside(work);
+    }
+  }
+
+  private void check(
+      Optional<SavedGraph> saved, List<Split> edges, List<Split> changes, List<Split> vertices)
+      throws IOException {
     if (input.vertexColumn().isPresent() && input.vertices().isEmpty()) {
       throw new BadInputException("--vertices-column does not apply without --vertices");
     }

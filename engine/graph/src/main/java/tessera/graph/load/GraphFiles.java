@@ -10,6 +10,7 @@ import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
+import tessera.core.step.Steps;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
@@ -108,8 +109,8 @@ public record GraphFiles(
    * For a job's first load. The first listing then refuses options that apply to none of the files,
    * and says which columns are read.
    */
-  public GraphFiles checkedAgainst(GraphInput input, Consumer<String> notes) {
-    Optional<OptionCheck> first = Optional.of(new OptionCheck(input, store, notes));
+  public GraphFiles checkedAgainst(GraphInput input, Consumer<String> notes, Steps steps) {
+    Optional<OptionCheck> first = Optional.of(new OptionCheck(input, store, notes, steps));
     return new GraphFiles(edges, vertices, changes, reader, store, manifest, first, redirects);
   }
 

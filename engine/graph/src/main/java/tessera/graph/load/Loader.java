@@ -389,7 +389,7 @@ final class Loader {
     if (!keepsRows(input)) {
       stages.drop(built(layout.partitioning));
     }
-    if (keepCopies(files) || held.shortOfDisk()) {
+    if (storeFiles(files) || held.shortOfDisk()) {
       makeRoom(survey, keepsRows(input) ? built(layout.partitioning) : files);
     }
     return held;
@@ -407,27 +407,23 @@ final class Loader {
     Arrays.stream(partitions)
         .filter(each -> holders[each] != Stages.NOBODY)
         .forEach(missing::clear);
-    boolean firstLoad = !finalRows.isEmpty();
+
     finalRows = missing.isEmpty() ? finalRows : rows.get();
     if (!finalRows.isEmpty()) {
       stages.place(built(partitioning), owners);
-      if (firstLoad || keepsRows(input)) {
-        stages.replicateUnderChurn(built(partitioning));
-      }
     }
   }
 
-  /**
-   * If the job keeps copies, has those made that are lacking. Says whether any files were written.
-   */
-  private boolean keepCopies(Stage files) {
-    int[] wanted = keepsRows(input) ? new int[0] : stages.wantedForCopies(files);
+  /** If the job has a store, has the files written that it lacks. Says whether there were any. */
+  private boolean storeFiles(Stage files) {
+    int[] wanted =
+        keepsRows(input) || steps.store().isEmpty() ? new int[0] : stages.wantedForCopies(files);
     if (wanted.length > 0) {
       steps.doing(WRITING_FILES);
       run(new Command.WriteFiles(wanted));
       stages.refresh(files);
     }
-    stages.replicateUnderChurn(files);
+
     return wanted.length > 0;
   }
 
@@ -440,7 +436,7 @@ final class Loader {
             "a worker is short of disk, so the parsed input is not kept; a recovery may read all of it again");
         stages.drop(finalRows.stream().map(RowStage::stage).toArray(Stage[]::new));
         // There may now be room for files on their way to the store.
-        if (keepCopies(partitions)) {
+        if (storeFiles(partitions)) {
           stages.drop(partitions);
         }
       }

@@ -274,9 +274,11 @@ public final class AnyIdGraphTable implements KernelInput {
       this.before = before;
       stages = GraphTable.stagesOf(steps.tagged(EDGES_STEP));
       recorded = before.map(loaded -> Wire.decode(Recorded.class, loaded.layout()));
+      // An earlier epoch may have ended before its check did.
       files =
-          before.isEmpty() && !stages.isResumed()
-              ? filesOf(input).checkedAgainst(input, steps::note)
+          before.isEmpty()
+              ? filesOf(input)
+                  .checkedAgainst(input, stages.isResumed() ? _ -> {} : steps::note, steps)
               : filesOf(input);
     }
 

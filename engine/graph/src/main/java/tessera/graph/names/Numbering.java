@@ -104,7 +104,7 @@ final class Numbering {
     if (Arrays.stream(stages.holders(buckets)).anyMatch(holder -> holder == Stages.NOBODY)) {
       stages.require(buckets());
     }
-    stages.replicateUnderChurn(buckets);
+
     return new Dictionary.Layout(
         buckets.identity(), cut.buckets, firstIds(), stages.holders(buckets), command.numbered());
   }
