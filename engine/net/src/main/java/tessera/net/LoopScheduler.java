@@ -160,14 +160,11 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public void shrinkHeap(LongConsumer onShrunk) {
+  public void shrinkHeap() {
     if (shrinkQueued.compareAndSet(false, true)) {
       start(
           "release",
-          () -> {
-            long keptBytes = SpareHeap.shrink(() -> shrinkQueued.set(false));
-            post(() -> onShrunk.accept(keptBytes));
-          });
+          () -> SpareHeap.shrink(() -> shrinkQueued.set(false)));
     }
   }
 

@@ -63,16 +63,13 @@ final class SpareHeap {
   }
 
   /**
-   * Releases what others need, and returns the size of the objects that have survived a collection.
+   * Releases what others need.
    * {@code onBegin} runs once any earlier release has ended.
    */
-  static synchronized long shrink(Runnable onBegin) {
+  static synchronized void shrink(Runnable onBegin) {
     onBegin.run();
     release(true);
-    return ManagementFactory.getMemoryPoolMXBeans().stream()
-        .filter(pool -> pool.getType() == MemoryType.HEAP && !pool.getName().contains("Eden"))
-        .mapToLong(pool -> pool.getUsage().getUsed())
-        .sum();
+    
   }
 
   private static long usedBytes() {

@@ -8,7 +8,7 @@ import java.util.Optional;
  *
  * @param pids of all its child processes, idle ones included
  * @param followed the stamp of the {@link Requests} that it follows
- * @param freeBytes the memory that no job has reserved or is using
+ * @param freeBytes the memory that no job has reserved
  * @param contended whether they compete with each other for the machine's cores
  */
 public record Processes(
@@ -36,7 +36,8 @@ public record Processes(
    * @param since the stamp at which it was first wanted, or wanted again
    * @param code the job's {@link JobSpec#codeId}
    * @param budgetBytes its {@link JobSpec#memoryBytes}
-   * @param serves whether it holds outside updates, and so is the last to be killed for memory
+   * @param serves whether it holds outside updates, and so others make room for it
+   * @param leastShare the part of a worker's memory that its heap is known to need, if it has no budget
    */
   public record Request(
       long job,
@@ -45,7 +46,7 @@ public record Processes(
       long code,
       long budgetBytes,
       boolean vectorApi,
-      boolean serves) {
+      boolean serves, double leastShare) {
     private static final long MAX_DEFAULT_RESERVATION_BYTES = 256 << 20;
     private static final int DEFAULT_RESERVATIONS = 16;
 
@@ -53,14 +54,17 @@ public record Processes(
     public long reservation(long memoryBytes) {
       return budgetBytes != JobSpec.DEFAULT_MEMORY
           ? budgetBytes
-          : Math.min(MAX_DEFAULT_RESERVATION_BYTES, memoryBytes / DEFAULT_RESERVATIONS);
-    }
+          : Math.max((long) (leastShare * memoryBytes), Math.min(MAX_DEFAULT_RESERVATION_BYTES, memoryBytes / DEFAULT_RESERVATIONS)); }
+
+/** Whether it serves, and has outgrown a heap. Batch jobs without a budget then wait, if they must. */
+public boolean preempts() { return serves && leastShare > 0; }
   }
 
   /**
    * One job's executor on one worker.
    *
-   * @param reserved whether the job has its memory here
+   * @param reservedBytes the memory that is the job's own here, or 0
+   * @param yields whether it gives that up to a job that {@linkplain Request#preempts preempts}
    * @param ready the executor, once it can join an epoch
    * @param silent whether it is late with its reports to the worker
    * @param failedToStart whether the last one ended before it was ready
@@ -68,7 +72,7 @@ public record Processes(
    */
   public record Report(
       long job,
-      boolean reserved,
+      long reservedBytes, boolean yields, boolean serves,
       Optional<EpochPlan.Executor> ready,
       boolean silent,
       boolean failedToStart,
@@ -80,4 +84,17 @@ public record Processes(
   public Optional<Report> of(long job) {
     return executors.stream().filter(each -> each.job == job).findFirst();
   }
+
+
+/** Whether the job has its reservation on this worker, or could have it. */
+public boolean hasRoomFor(Request request) {
+long within = executors.stream().filter(each -> each.job == request.job || (each.yields && request.preempts())).mapToLong(Report::reservedBytes).sum();
+return request.reservation(memoryBytes) <= freeBytes + within;
+}
+
+
+/** The most that a job can come to have here by waiting. Jobs that serve never end. */
+public long attainableBy(long job) {
+return memoryBytes - executors.stream().filter(each -> each.serves && each.job != job).mapToLong(Report::reservedBytes).sum();
+}
 }

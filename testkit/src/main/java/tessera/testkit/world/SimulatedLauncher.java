@@ -85,10 +85,7 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
       process.onShrinkHeap = () -> residentBytes = bytes;
     }
 
-    /** Whenever the node asks it to shrink, it reports that its heap holds this much. */
-    public void setKeptBytes(long bytes) {
-      process.keptBytes = OptionalLong.of(bytes);
-    }
+    
 
     /** It falls silent, and uses the little processor time that an overloaded machine gives it. */
     public void collectGarbageForEver() {

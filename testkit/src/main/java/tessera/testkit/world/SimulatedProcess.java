@@ -22,7 +22,7 @@ public final class SimulatedProcess implements Scheduler {
   private static final long BYTES_AN_OPERATION = 512 << 10;
 
   Runnable onShrinkHeap = () -> {};
-  OptionalLong keptBytes = OptionalLong.empty();
+  
 
   private final World world;
   private final Machine machine;
@@ -188,9 +188,9 @@ public final class SimulatedProcess implements Scheduler {
   }
 
   @Override
-  public void shrinkHeap(LongConsumer onShrunk) {
+  public void shrinkHeap() {
     onShrinkHeap.run();
-    keptBytes.ifPresent(onShrunk);
+    
   }
 
   @Override

@@ -70,8 +70,8 @@ public final class ChildEndpoint {
       }
       case PipeMessage.Reset reset -> reset(reset);
       case PipeMessage.ReleaseMemory _ ->
-          scheduler.shrinkHeap(kept -> send(new PipeMessage.Released(kept)));
-      case PipeMessage.ResetDone _, PipeMessage.Released _, PipeMessage.Alive _ ->
+          scheduler.shrinkHeap();
+      case PipeMessage.ResetDone _,  PipeMessage.Alive _ ->
           throw new IllegalStateException("a child process got a message that only it can send");
     }
   }

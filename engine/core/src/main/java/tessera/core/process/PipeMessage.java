@@ -20,8 +20,7 @@ sealed interface PipeMessage {
   /** To the child: give unused heap back to the system. */
   record ReleaseMemory() implements PipeMessage {}
 
-  /** From the child, after that: what its heap still holds, which may include some garbage. */
-  record Released(long keptBytes) implements PipeMessage {}
+  
 
   /** From a child that has a job and nothing else to say. */
   record Alive() implements PipeMessage {}

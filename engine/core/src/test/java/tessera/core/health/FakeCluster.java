@@ -99,7 +99,7 @@ public final class FakeCluster {
                 contended,
                 List.of(
                     new Processes.Report(
-                        JOB, true, Optional.empty(), false, false, Optional.empty()))),
+                        JOB, 1, true, false, Optional.empty(), false, false, Optional.empty()))),
             new Message.MetadataVersion(1, 1, 1),
             List.of(progress),
             List.of(),

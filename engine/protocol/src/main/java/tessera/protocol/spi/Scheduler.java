@@ -45,10 +45,8 @@ public interface Scheduler {
 
   /**
    * Says that other processes need whatever memory this one can give back. Returns at once.
-   *
-   * @param onShrunk may be told, on the event loop, how many bytes of the heap were still in use
    */
-  default void shrinkHeap(LongConsumer onShrunk) {}
+default void shrinkHeap() {}
 
   /**
    * On the event loop: the totals that show how well the machine serves this process.

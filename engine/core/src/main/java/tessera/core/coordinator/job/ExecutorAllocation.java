@@ -1,5 +1,7 @@
 package tessera.core.coordinator.job;
 
+import tessera.protocol.Placement;
+import tessera.core.health.Room;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +27,9 @@ import tessera.protocol.Processes;
  * job that waits holds nothing, and two cannot wait for each other. After a while, three quarters
  * of them are enough. A job that has run before keeps what it has, and goes on without the workers
  * that have no room for it.
+ *
+ * <p>A job without a budget reserves little at first, and its heap is a share of what is free. Each
+ * time it outgrows that, it reserves more, and waits for room as a new job does.
  */
 final class ExecutorAllocation {
   private static final int ROOM_TICKS = 10 * Ticks.PER_SECOND;
@@ -34,7 +39,10 @@ final class ExecutorAllocation {
 
   private static final int BATCH_PATIENCE_TICKS = 15 * Ticks.PER_SECOND;
 
-  private static final long NOT_WAITING = -1;
+  /** A job reserves this much more than a heap that it has outgrown. It gets more if more is free. */
+private static final double GROWTH = 1.125;
+
+private static final long NOT_WAITING = -1;
 
   private final FailureDetector failureDetector;
   private final TickClock clock;
@@ -43,6 +51,12 @@ final class ExecutorAllocation {
 
   private Processes.Request request;
   private boolean requested;
+private double leastShare;
+
+/** Whether it has reserved more since its last epoch began, and so waits for room as a new job does. */
+private boolean needsAllWorkers;
+
+
 
   private long shortOfRoomSinceTick = NOT_WAITING;
   private long halfReadySinceTick = NOT_WAITING;
@@ -66,8 +80,34 @@ final class ExecutorAllocation {
         metadata.spec().codeId(),
         metadata.spec().memoryBytes(),
         metadata.job().needs().vectorApi(),
-        metadata.job().serves());
-  }
+        metadata.job().serves(), leastShare); }
+
+/**
+ * The job has run out of memory. Unless its heaps were nearly all that they can be, it reserves more than they had,
+ * and this returns true.
+ *
+ * @param full the members on which that showed; empty if that is not known
+ */
+boolean reserveMore(EpochPlan plan, Set<Member> full) {
+double share = 0;
+List<Placement.Machine> machines = plan.placement().machines();
+for (int rank = 0; rank < machines.size(); rank++) {
+Member member = plan.members().get(rank);
+long heapBytes = machines.get(rank).heapBytes();
+Processes worker = failureDetector.processes(member);
+long most = Math.min(machines.get(rank).wholeHeapBytes(), worker.attainableBy(metadata.id));
+if ((full.isEmpty() || full.contains(member)) && heapBytes < Room.NEARLY_ALL * most) {
+share = Math.max(share, Math.min(GROWTH * heapBytes, (double) most) / worker.memoryBytes());
+}
+}
+if (share > 0) {
+leastShare = Math.max(leastShare, share);
+request = newRequest();
+needsAllWorkers = true;
+shortOfRoomSinceTick = NOT_WAITING;
+}
+return share > 0;
+}
 
   /** What every worker is to be asked for, if anything yet. */
   Optional<Processes.Request> request() {
@@ -86,9 +126,7 @@ final class ExecutorAllocation {
     boolean impatient =
         shortOfRoomSinceTick != NOT_WAITING && clock.now() - shortOfRoomSinceTick > ROOM_TICKS;
     int wanted = impatient ? Judge.fewestKept(largeEnough.size()) : largeEnough.size();
-    if (withRoom >= (hasRun() ? least : Math.max(least, wanted))) {
-      return Optional.empty();
-    }
+    if (withRoom >= (hasRun() && !needsAllWorkers ? least : Math.max(least, wanted))) { return Optional.empty(); }
     if (shortOfRoomSinceTick == NOT_WAITING || withRoom < Judge.fewestKept(largeEnough.size())) {
       shortOfRoomSinceTick = clock.now();
     }
@@ -108,8 +146,7 @@ final class ExecutorAllocation {
   }
 
   /** The job is waiting for something else. */
-  void suspend() {
-    requested = hasRun();
+  void suspend() { requested = hasRun() && !needsAllWorkers;
     halfReadySinceTick = NOT_WAITING;
     health.endStart();
   }
@@ -150,7 +187,8 @@ final class ExecutorAllocation {
     }
     halfReadySinceTick = NOT_WAITING;
     health.endStart();
-    return Optional.of(ready);
+    needsAllWorkers = false;
+return Optional.of(ready);
   }
 
   /**
@@ -249,8 +287,7 @@ final class ExecutorAllocation {
   }
 
   private boolean hasRoom(Processes worker) {
-    return worker.of(metadata.id).filter(Processes.Report::reserved).isPresent()
-        || request.reservation(worker.memoryBytes()) <= worker.freeBytes();
+    return worker.hasRoomFor(request);
   }
 
   private Optional<Processes.Report> reportOf(Member worker) {

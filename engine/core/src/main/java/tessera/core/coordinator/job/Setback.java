@@ -28,4 +28,8 @@ record Setback(Attempt.End end, String cause, Failure failure, Map<Member, Strin
             || faults.first() instanceof Fault.UnknownStore
             || faults.first() instanceof Fault.MissingFile);
   }
+
+
+/** Whether the executors' heaps were too small. */
+boolean lacksMemory() { return end instanceof Attempt.NoRoom || (end instanceof Attempt.Exits exits && exits.room().isPresent()); }
 }
