@@ -10,6 +10,6 @@ Date: 2027-01-07. Status: fixed.
 
 **The fix.** A job that borrows because it has lent passes the debt on to the first borrower.
 
-**The test.** `JobProcessesTest.lendersThatBorrowInTheirTurnOutliveTheFirstBorrower`.
+**The test.** `JobProcessesTest.threeJobsThatGrowInTurnFailNoneOfThem`.
 
 **The cost.** None.

@@ -1,6 +1,6 @@
 # A leak in one job fails a steady job that has borrowed from it
 
-Date: 2027-01-07. Status: open.
+Date: 2027-01-07. Status: fixed.
 
 **Who found it.** A tester of [the fix that lends memory](job-that-fits-fails-for-a-neighbours-garbage.md). On 705956eb the steady job failed sooner.
 
@@ -8,6 +8,6 @@ Date: 2027-01-07. Status: open.
 
 **The cause.** When a lender needs its memory back, the borrower fails at once. The worker cannot yet know that the lender would not fit even alone.
 
-**Why it is open.** Failing the lender would fail a valid job within its share for its neighbour's size, which is worse. Holding the borrower back until the lender has settled was not tried. No data is lost: resume the failed job, or give it `--memory`.
+**The fix.** [Heaps are reserved](../../decisions/reserved-heaps.md), and a job whose reservation is not free waits.
 
-**The test.** `JobProcessesTest.lenderThatFitsNoHeapFailsAlone` is expected to fail.
+**The test.** `JobProcessesTest.jobThatLeaksBesideALargeOneFailsAlone`.

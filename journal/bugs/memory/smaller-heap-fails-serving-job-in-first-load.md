@@ -9,6 +9,6 @@ Also, a batch job got its whole heap back only once it was alone. A small job th
 
 **Fix.** The driver checks against the whole heap, and leaves a reduced one to the executor's own check. A batch job that runs out gets its whole heap back if any job that it made room for has ended.
 
-**Tests.** `JobProcessesTest.firstLoadThatOutgrowsAReducedHeapFailsOnlyABatchJob` and `jobWithAReducedHeapGetsAllOfItOnceTheJobThatItMadeRoomForHasEnded`.
+**Tests.** `JobProcessesTest.firstLoadThatOutgrowsItsShareGetsMore` and `jobWithAReducedHeapGetsAllOfItOnceTheJobThatItMadeRoomForHasEnded`.
 
 **Cost.** A batch job whose reduced heap is too small fails later in its load; not measured. **Affected:** no release, results or stored data.

@@ -57,15 +57,16 @@ class DocumentsTest {
     }
   }
 
-  @Test
-  void theJobThatReadsAPublishedTableCompiles(@TempDir Path work) throws Exception {
+  @ParameterizedTest
+@CsvSource({"published-tables.md, TotalRank", "kept-graphs.md, RankPerLink"})
+void aJobThatReadsAnothersResultCompiles(String guide, String name, @TempDir Path work) throws Exception {
     String source =
-        Markdown.at("docs/published-tables.md").blocks("java").stream()
-            .filter(block -> block.contains("class TotalRank"))
+        Markdown.at("docs/" + guide).blocks("java").stream()
+            .filter(block -> block.contains("class " + name))
             .findFirst()
             .orElseThrow();
 
-    assertThat(Tools.compile(work, "TotalRank", "import tessera.api.*;" + source)).exists();
+    assertThat(Tools.compile(work, name, "import tessera.api.*;" + source)).exists();
   }
 
   @Test

@@ -420,12 +420,9 @@ assertThat(child(Role.EXECUTOR, "large").heapBytes()).isEqualTo(heapBytes);
 steady.cancel();
     world.eventQueue().runFor(5 * SECOND);
 
-    child(Role.EXECUTOR, "late").end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
-    world.eventQueue().runFor(10 * SECOND);
+    keepAndMakeGarbage(Map.of("late", 4 * GIB), 10);
 
-    assertThat(late.state()).isEqualTo(JobState.RUNNING);
-    assertThat(child(Role.EXECUTOR, "late").heapBytes())
-        .isEqualTo(child(Role.EXECUTOR, "small").heapBytes());
+assertThat(late.state()).isEqualTo(JobState.RUNNING); assertThat(child(Role.EXECUTOR, "late").heapBytes()) .isEqualTo(child(Role.EXECUTOR, "small").heapBytes());
   }
 
   @ParameterizedTest

@@ -324,7 +324,9 @@ final class Submissions {
       requirePublished(submitted, client);
     } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
       client.accept(new Reply.Accepted());
-    } else if (laterVersionOfTable(metadata).isPresent()) {
+    } else if (catalog.keptInputs.laterThan(metadata).isPresent()) {
+client.accept(Reply.error("%s was saved after %s was submitted; run the job anew to replace it".formatted(catalog.keptInputs.laterThan(metadata).orElseThrow(), job.name())));
+} else if (laterVersionOfTable(metadata).isPresent()) {
       TableInfo later = laterVersionOfTable(metadata).orElseThrow();
       client.accept(
           Reply.error(

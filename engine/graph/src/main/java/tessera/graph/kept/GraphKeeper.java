@@ -1,5 +1,6 @@
 package tessera.graph.kept;
 
+import tessera.graph.saved.UnwritableIds;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -47,8 +48,7 @@ record GraphKeeper(KeptGraphTable.Attached graph, BuiltForm built, InputTable.Lo
     return Wire.encode(
         KeptGraph.Summary.class,
         new KeptGraph.Summary(
-            files,
-            ids,
+            files, ids, own.ids() instanceof Import.Names names ? names.unwritable() : new UnwritableIds(),
             built.write(partition, graph.placement, part),
             partition == 0 ? built.describe(loaded, graph.placement) : Optional.empty()));
   }

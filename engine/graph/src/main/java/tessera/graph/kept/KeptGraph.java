@@ -1,5 +1,9 @@
 package tessera.graph.kept;
 
+import tessera.api.BadInputException;
+import java.util.stream.Stream;
+import tessera.graph.GraphInput;
+import tessera.graph.saved.UnwritableIds;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +36,7 @@ final class KeptGraph {
    */
   record Summary(
       PartFiles.Part files,
-      List<VertexOrder.Block> ids,
+      List<VertexOrder.Block> ids, UnwritableIds unwritable,
       BuiltForm.Offsets offsets,
       Optional<BuiltForm.Whole> built) {}
 
@@ -67,7 +71,16 @@ final class KeptGraph {
     return types;
   }
 
-  boolean hasNames() {
+  /** Throws if the job would write all of these ids, in a format that cannot hold one of them. */
+void requireWritable(GraphInput input) {
+String format = input.edgeOptions().outputFormat().name();
+Optional<String> problem = summaries.stream().flatMap(each -> Stream.ofNullable(each.unwritable.problems().get(format))).findFirst();
+if (problem.isPresent() && input.edgeOptions().grouping().isEmpty() && input.changes().locations().isEmpty()) {
+throw new BadInputException(input.location() + ": " + problem.get());
+}
+}
+
+boolean hasNames() {
     return summaries.stream().anyMatch(each -> each.files.manifest().hasNames());
   }
 }

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import tessera.protocol.Event.Field;
 import tessera.protocol.Placement;
 import tessera.core.health.Room;
 import java.util.List;
@@ -104,7 +105,8 @@ if (share > 0) {
 leastShare = Math.max(leastShare, share);
 request = newRequest();
 needsAllWorkers = true;
-shortOfRoomSinceTick = NOT_WAITING;
+shortOfRoomSinceTick = NOT_WAITING; } else if (machines.stream().anyMatch(each -> each.heapBytes() < Room.NEARLY_ALL * each.wholeHeapBytes())) {
+metadata.events.add("note", Field.of("message", "Its heaps cannot grow, since jobs that serve have reserved the rest of the memory"));
 }
 return share > 0;
 }
