@@ -58,15 +58,17 @@ class DocumentsTest {
   }
 
   @ParameterizedTest
-@CsvSource({"published-tables.md, TotalRank", "kept-graphs.md, RankPerLink"})
-void aJobThatReadsAnothersResultCompiles(String guide, String name, @TempDir Path work) throws Exception {
+  @CsvSource({"published-tables.md, TotalRank", "kept-graphs.md, RankPerLink"})
+  void aJobThatReadsAnothersResultCompiles(String guide, String name, @TempDir Path work)
+      throws Exception {
     String source =
         Markdown.at("docs/" + guide).blocks("java").stream()
             .filter(block -> block.contains("class " + name))
             .findFirst()
             .orElseThrow();
 
-    assertThat(Tools.compile(work, name, "import tessera.api.*;" + source)).exists();
+    assertThat(Tools.compile(work, name, "import tessera.api.*; import tessera.graph.*;" + source))
+        .exists();
   }
 
   @Test

@@ -20,7 +20,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -162,9 +161,7 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   @Override
   public void shrinkHeap() {
     if (shrinkQueued.compareAndSet(false, true)) {
-      start(
-          "release",
-          () -> SpareHeap.shrink(() -> shrinkQueued.set(false)));
+      start("release", () -> SpareHeap.shrink(() -> shrinkQueued.set(false)));
     }
   }
 

@@ -2,7 +2,6 @@ package tessera.net;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryType;
 
 /**
  * Gives unused heap back to the system. Left to itself, the collector keeps whatever loading once
@@ -62,14 +61,10 @@ final class SpareHeap {
     flags.setVMOption(LEAST_FREE, String.valueOf(leastFree));
   }
 
-  /**
-   * Releases what others need.
-   * {@code onBegin} runs once any earlier release has ended.
-   */
+  /** Releases what others need. {@code onBegin} runs once any earlier release has ended. */
   static synchronized void shrink(Runnable onBegin) {
     onBegin.run();
     release(true);
-    
   }
 
   private static long usedBytes() {

@@ -37,7 +37,8 @@ public record Processes(
    * @param code the job's {@link JobSpec#codeId}
    * @param budgetBytes its {@link JobSpec#memoryBytes}
    * @param serves whether it holds outside updates, and so others make room for it
-   * @param leastShare the part of a worker's memory that its heap is known to need, if it has no budget
+   * @param leastShare the part of a worker's memory that its heap is known to need, if it has no
+   *     budget
    */
   public record Request(
       long job,
@@ -46,7 +47,8 @@ public record Processes(
       long code,
       long budgetBytes,
       boolean vectorApi,
-      boolean serves, double leastShare) {
+      boolean serves,
+      double leastShare) {
     private static final long MAX_DEFAULT_RESERVATION_BYTES = 256 << 20;
     private static final int DEFAULT_RESERVATIONS = 16;
 
@@ -54,10 +56,18 @@ public record Processes(
     public long reservation(long memoryBytes) {
       return budgetBytes != JobSpec.DEFAULT_MEMORY
           ? budgetBytes
-          : Math.max((long) (leastShare * memoryBytes), Math.min(MAX_DEFAULT_RESERVATION_BYTES, memoryBytes / DEFAULT_RESERVATIONS)); }
+          : Math.max(
+              Math.round(leastShare * memoryBytes),
+              Math.min(MAX_DEFAULT_RESERVATION_BYTES, memoryBytes / DEFAULT_RESERVATIONS));
+    }
 
-/** Whether it serves, and has outgrown a heap. Batch jobs without a budget then wait, if they must. */
-public boolean preempts() { return serves && leastShare > 0; }
+    /**
+     * Whether it serves, and has outgrown a heap. Batch jobs without a budget then wait, if they
+     * must.
+     */
+    public boolean preempts() {
+      return serves && leastShare > 0;
+    }
   }
 
   /**
@@ -72,7 +82,9 @@ public boolean preempts() { return serves && leastShare > 0; }
    */
   public record Report(
       long job,
-      long reservedBytes, boolean yields, boolean serves,
+      long reservedBytes,
+      boolean yields,
+      boolean serves,
       Optional<EpochPlan.Executor> ready,
       boolean silent,
       boolean failedToStart,
@@ -85,16 +97,22 @@ public boolean preempts() { return serves && leastShare > 0; }
     return executors.stream().filter(each -> each.job == job).findFirst();
   }
 
+  /** Whether the job has its reservation on this worker, or could have it. */
+  public boolean hasRoomFor(Request request) {
+    long within =
+        executors.stream()
+            .filter(each -> each.job == request.job || (each.yields && request.preempts()))
+            .mapToLong(Report::reservedBytes)
+            .sum();
+    return request.reservation(memoryBytes) <= freeBytes + within;
+  }
 
-/** Whether the job has its reservation on this worker, or could have it. */
-public boolean hasRoomFor(Request request) {
-long within = executors.stream().filter(each -> each.job == request.job || (each.yields && request.preempts())).mapToLong(Report::reservedBytes).sum();
-return request.reservation(memoryBytes) <= freeBytes + within;
-}
-
-
-/** The most that a job can come to have here by waiting. Jobs that serve never end. */
-public long attainableBy(long job) {
-return memoryBytes - executors.stream().filter(each -> each.serves && each.job != job).mapToLong(Report::reservedBytes).sum();
-}
+  /** The most that a job can come to have here by waiting. Jobs that serve never end. */
+  public long attainableBy(long job) {
+    return memoryBytes
+        - executors.stream()
+            .filter(each -> each.serves && each.job != job)
+            .mapToLong(Report::reservedBytes)
+            .sum();
+  }
 }

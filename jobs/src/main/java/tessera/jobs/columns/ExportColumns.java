@@ -27,8 +27,9 @@ public final class ExportColumns implements Job {
     options.describe("--graph", "The kept graph.");
     options.describe("--columns", "Its columns, as A,B.");
     GraphInput input = GraphInput.kept(options.text("--graph"), GraphInput.Use.VERTICES);
-boolean writesAll = options.optionalText("--top").isEmpty();
-Graph graph = Graph.declare(tables, "graph", writesAll ? input.writtenTo(tables.output()) : input);
+    boolean writesAll = options.optionalText("--top").isEmpty();
+    Graph graph =
+        Graph.declare(tables, "graph", writesAll ? input.writtenTo(tables.output()) : input);
     List<String> names =
         options.optionalText("--columns").map(all -> List.of(all.split(",", -1))).orElse(List.of());
     if (names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()

@@ -1,7 +1,6 @@
 package tessera.testkit.world;
 
 import java.util.ArrayDeque;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -84,8 +83,6 @@ public record SimulatedLauncher(World world, SimulatedProcess node, Main main) i
     public void shrinkTo(long bytes) {
       process.onShrinkHeap = () -> residentBytes = bytes;
     }
-
-    
 
     /** It falls silent, and uses the little processor time that an overloaded machine gives it. */
     public void collectGarbageForEver() {

@@ -4,10 +4,8 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Health;
@@ -22,7 +20,6 @@ public final class SimulatedProcess implements Scheduler {
   private static final long BYTES_AN_OPERATION = 512 << 10;
 
   Runnable onShrinkHeap = () -> {};
-  
 
   private final World world;
   private final Machine machine;
@@ -190,7 +187,6 @@ public final class SimulatedProcess implements Scheduler {
   @Override
   public void shrinkHeap() {
     onShrinkHeap.run();
-    
   }
 
   @Override

@@ -1,8 +1,6 @@
 package tessera.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.charset.StandardCharsets;
@@ -12,11 +10,11 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.LongTable;
@@ -191,20 +189,25 @@ class JobProcessesTest {
   }
 
   @Test
-void ofTwoJobsThatDoNotFitTogetherOneWaitsForTheOthersEnd() {
-List<Submission> jobs = List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
-Map<String, Long> kept = Map.of("one", 4 * GIB, "two", 2 * GIB);
+  void ofTwoJobsThatDoNotFitTogetherOneWaitsForTheOthersEnd() {
+    List<Submission> jobs =
+        List.of(running("one", JobSpec.DEFAULT_MEMORY), running("two", JobSpec.DEFAULT_MEMORY));
+    Map<String, Long> kept = Map.of("one", 4 * GIB, "two", 2 * GIB);
 
-keepAndMakeGarbage(kept, 20);
+    keepAndMakeGarbage(kept, 20);
 
-assertThat(jobs).extracting(Submission::state).containsExactlyInAnyOrder(JobState.RUNNING, JobState.WAITING);
-int waiting = jobs.getFirst().state() == JobState.WAITING ? 0 : 1;
-assertThat(last(jobs.get(waiting), "waiting").get("message").orElseThrow()).contains("for memory");
-assertThat(status().workers()).allMatch(worker -> worker.processes().executors().get(waiting).reservedBytes() == 0);
-jobs.get(1 - waiting).cancel();
-keepAndMakeGarbage(kept, 5);
-assertThat(jobs.get(waiting).state()).isEqualTo(JobState.RUNNING);
-assertThat(last(jobs.get(waiting), "recovery").get("workers")).contains("3");
+    assertThat(jobs)
+        .extracting(Submission::state)
+        .containsExactlyInAnyOrder(JobState.RUNNING, JobState.WAITING);
+    int waiting = jobs.getFirst().state() == JobState.WAITING ? 0 : 1;
+    assertThat(last(jobs.get(waiting), "waiting").get("message").orElseThrow())
+        .contains("for memory");
+    assertThat(status().workers())
+        .allMatch(worker -> worker.processes().executors().get(waiting).reservedBytes() == 0);
+    jobs.get(1 - waiting).cancel();
+    keepAndMakeGarbage(kept, 5);
+    assertThat(jobs.get(waiting).state()).isEqualTo(JobState.RUNNING);
+    assertThat(last(jobs.get(waiting), "recovery").get("workers")).contains("3");
   }
 
   @Test
@@ -227,7 +230,7 @@ assertThat(last(jobs.get(waiting), "recovery").get("workers")).contains("3");
     // Each JVM is allowed a quarter of a GiB besides.
     assertThat(2 * eachBytes).isLessThan(Cluster.MEMORY_BYTES + GIB / 2 + GIB / 8);
     world.eventQueue().runFor(10 * SECOND);
-assertThat(jobs).extracting(JobProcessesTest::restarts).containsExactlyInAnyOrder(0L, 1L);
+    assertThat(jobs).extracting(JobProcessesTest::restarts).containsExactlyInAnyOrder(0L, 1L);
   }
 
   @Test
@@ -324,7 +327,6 @@ assertThat(jobs).extracting(JobProcessesTest::restarts).containsExactlyInAnyOrde
     assertThat(small.state()).isEqualTo(JobState.RUNNING);
   }
 
-
   @ParameterizedTest
   @CsvSource({"1800, 700, 1500", "1600, 900, 1500"})
   void threeJobsThatGrowInTurnFailNoneOfThem(long largeMib, long mib, long laterMib) {
@@ -341,54 +343,54 @@ assertThat(jobs).extracting(JobProcessesTest::restarts).containsExactlyInAnyOrde
         Map.of("one", laterMib << 20, "two", laterMib << 20, "large", largeMib << 20), 25);
 
     assertThat(List.of(one, two)).allMatch(job -> job.state() == JobState.RUNNING);
-assertThat(large.state().stopped()).isFalse();
+    assertThat(large.state().stopped()).isFalse();
   }
 
   @Test
-void jobThatLeaksBesideALargeOneFailsAlone() {
-Submission small = running("small", JobSpec.DEFAULT_MEMORY);
-Submission large = largeBeside("small");
+  void jobThatLeaksBesideALargeOneFailsAlone() {
+    Submission small = running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = largeBeside("small");
 
-keepAndMakeGarbage(Map.of("small", 6 * GIB, "large", 3 * GIB), 25);
+    keepAndMakeGarbage(Map.of("small", 6 * GIB, "large", 3 * GIB), 25);
 
-assertThat(small.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
-assertThat(large.state()).isEqualTo(JobState.RUNNING);
+    assertThat(small.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+    assertThat(large.state()).isEqualTo(JobState.RUNNING);
   }
 
-/** A job that has come to keep more than an equal share. */
-private Submission largeBeside(String other) {
-Submission large = running("large", JobSpec.DEFAULT_MEMORY);
-makeGarbage(List.of(other, "large"), 10);
-keepAndMakeGarbage(Map.of(other, GIB / 8, "large", 3 * GIB), 10);
-assertThat(large.state()).isEqualTo(JobState.RUNNING);
-return large;
-  }
-
-  @Test
-void jobThatCouldOnlyWaitForOneThatServesFails() {
-Submission serving = serving();
-
-Submission batch = running("batch", JobSpec.DEFAULT_MEMORY);
-
-keepAndMakeGarbage(Map.of("serving", 3 * GIB, "batch", 3 * GIB), 25);
-
-assertThat(serving.state()).isEqualTo(JobState.RUNNING);
-assertThat(batch.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+  /** A job that has come to keep more than an equal share. */
+  private Submission largeBeside(String other) {
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of(other, "large"), 10);
+    keepAndMakeGarbage(Map.of(other, GIB / 8, "large", 3 * GIB), 10);
+    assertThat(large.state()).isEqualTo(JobState.RUNNING);
+    return large;
   }
 
   @Test
-void reservationOutlastsItsLeader() {
-Submission small = running("small", JobSpec.DEFAULT_MEMORY);
-Submission large = largeBeside("small");
-long heapBytes = child(Role.EXECUTOR, "large").heapBytes();
+  void jobThatCouldOnlyWaitForOneThatServesFails() {
+    Submission serving = serving();
 
-Machine leader = cluster.ensemble().leader();
-leader.kill();
-cluster.start(leader);
-keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 3 * GIB), 15);
+    Submission batch = running("batch", JobSpec.DEFAULT_MEMORY);
 
-assertThat(List.of(small, large)).allMatch(job -> job.state() == JobState.RUNNING);
-assertThat(child(Role.EXECUTOR, "large").heapBytes()).isEqualTo(heapBytes);
+    keepAndMakeGarbage(Map.of("serving", 3 * GIB, "batch", 3 * GIB), 25);
+
+    assertThat(serving.state()).isEqualTo(JobState.RUNNING);
+    assertThat(batch.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+  }
+
+  @Test
+  void reservationOutlastsItsLeader() {
+    Submission small = running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = largeBeside("small");
+    long heapBytes = child(Role.EXECUTOR, "large").heapBytes();
+
+    Machine leader = cluster.ensemble().leader();
+    leader.kill();
+    cluster.start(leader);
+    keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 3 * GIB), 15);
+
+    assertThat(List.of(small, large)).allMatch(job -> job.state() == JobState.RUNNING);
+    assertThat(child(Role.EXECUTOR, "large").heapBytes()).isEqualTo(heapBytes);
   }
 
   @Test
@@ -417,17 +419,19 @@ assertThat(child(Role.EXECUTOR, "large").heapBytes()).isEqualTo(heapBytes);
     makeGarbage(List.of("late"), 10);
     assertThat(child(Role.EXECUTOR, "late").heapBytes()).isLessThan(2 * GIB);
 
-steady.cancel();
+    steady.cancel();
     world.eventQueue().runFor(5 * SECOND);
 
     keepAndMakeGarbage(Map.of("late", 4 * GIB), 10);
 
-assertThat(late.state()).isEqualTo(JobState.RUNNING); assertThat(child(Role.EXECUTOR, "late").heapBytes()) .isEqualTo(child(Role.EXECUTOR, "small").heapBytes());
+    assertThat(late.state()).isEqualTo(JobState.RUNNING);
+    assertThat(child(Role.EXECUTOR, "late").heapBytes())
+        .isEqualTo(child(Role.EXECUTOR, "small").heapBytes());
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-void firstLoadThatOutgrowsItsShareGetsMore(boolean serves) {
+  void firstLoadThatOutgrowsItsShareGetsMore(boolean serves) {
     cluster.workers().subList(1, 3).forEach(Machine::kill);
     minWorkers = 1;
     world.shared().put(World.SHARED + "/links", "0 1\n".getBytes(StandardCharsets.UTF_8));
@@ -444,8 +448,9 @@ void firstLoadThatOutgrowsItsShareGetsMore(boolean serves) {
               var _ = Graph.declare(tables, "links", input, reservation);
               if (serves) {
                 ServedTable.declare(
-                    tables, tables.longs("counts", Partitioner.hash(), Merge.sum())); }
-return serves ? Controller::serveForever : count(tables, options);
+                    tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
+              }
+              return serves ? Controller::serveForever : count(tables, options);
             });
     Submission job = submit("graph", JobSpec.DEFAULT_MEMORY, "--input", World.SHARED + "/links");
     Machine worker = cluster.workers().getFirst();
@@ -464,7 +469,7 @@ return serves ? Controller::serveForever : count(tables, options);
     world.eventQueue().runFor(20 * SECOND);
 
     assertThat(job.state()).isEqualTo(JobState.RUNNING);
-assertThat(kinds(job)).contains("loaded");
+    assertThat(kinds(job)).contains("loaded");
   }
 
   @Test
@@ -490,31 +495,31 @@ assertThat(kinds(job)).contains("loaded");
   }
 
   @Test
-void servingJobThatOutgrowsItsShareTakesABatchJobsReservation() {
-Submission serving = serving();
-long wholeHeap = child(Role.EXECUTOR, "serving").heapBytes();
-Submission large = largeBeside("serving");
+  void servingJobThatOutgrowsItsShareTakesABatchJobsReservation() {
+    Submission serving = serving();
+    long wholeHeap = child(Role.EXECUTOR, "serving").heapBytes();
+    Submission large = largeBeside("serving");
 
-keepAndMakeGarbage(Map.of("serving", 4 * GIB, "large", 3 * GIB), 25);
+    keepAndMakeGarbage(Map.of("serving", 4 * GIB, "large", 3 * GIB), 25);
 
-assertThat(serving.state()).isEqualTo(JobState.RUNNING);
-assertThat(child(Role.EXECUTOR, "serving").heapBytes()).isEqualTo(wholeHeap);
-assertThat(large.state()).isNotEqualTo(JobState.RUNNING);
+    assertThat(serving.state()).isEqualTo(JobState.RUNNING);
+    assertThat(child(Role.EXECUTOR, "serving").heapBytes()).isEqualTo(wholeHeap);
+    assertThat(large.state()).isNotEqualTo(JobState.RUNNING);
   }
 
   @Test
-void servingJobThatFitsNoHeapBesideABudgetWaitsForItsEnd() {
-Submission serving = serving();
-Submission budgeted = running("budgeted", 3 * GIB);
-child(Role.EXECUTOR, "budgeted").setResidentBytes(3 * GIB);
+  void servingJobThatFitsNoHeapBesideABudgetWaitsForItsEnd() {
+    Submission serving = serving();
+    Submission budgeted = running("budgeted", 3 * GIB);
+    child(Role.EXECUTOR, "budgeted").setResidentBytes(3 * GIB);
 
-keepAndMakeGarbage(Map.of("serving", 4 * GIB), 15);
-assertThat(serving.state()).isEqualTo(JobState.WAITING);
-assertThat(kinds(budgeted)).doesNotContain("fault", "failed");
+    keepAndMakeGarbage(Map.of("serving", 4 * GIB), 15);
+    assertThat(serving.state()).isEqualTo(JobState.WAITING);
+    assertThat(kinds(budgeted)).doesNotContain("fault", "failed");
 
-budgeted.cancel();
-keepAndMakeGarbage(Map.of("serving", 4 * GIB), 10);
-assertThat(serving.state()).isEqualTo(JobState.RUNNING);
+    budgeted.cancel();
+    keepAndMakeGarbage(Map.of("serving", 4 * GIB), 10);
+    assertThat(serving.state()).isEqualTo(JobState.RUNNING);
   }
 
   private Submission serving() {
@@ -569,7 +574,7 @@ assertThat(serving.state()).isEqualTo(JobState.RUNNING);
         }
         long grown = Math.min(each.heapBytes(), each.residentBytes() + GIB / 20);
         each.setResidentBytes(step % 100 == 99 ? grown / 10 * 9 : grown);
-        
+
         if (grown == each.heapBytes() && grown < bytes) {
           each.end(new ProcessExit(Cause.OUT_OF_MEMORY, "ran out of memory"));
         }

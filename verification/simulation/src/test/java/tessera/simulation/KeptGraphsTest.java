@@ -1,11 +1,8 @@
 package tessera.simulation;
 
-import tessera.api.Merge;
-import tessera.api.ServedTable;
-import tessera.api.Partitioner;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,9 +15,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
+import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
+import tessera.api.Partitioner;
 import tessera.api.Program;
+import tessera.api.ServedTable;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -168,44 +168,53 @@ class KeptGraphsTest {
   }
 
   @Test
-void idThatAnOutputCannotHoldIsRefusedOnlyForThatOutput() {
-graphs.write("links.csv", "a,\"b\nc\"\n");
-graphs.run("import --input links.csv --ids text --keep web");
+  void idThatAnOutputCannotHoldIsRefusedOnlyForThatOutput() {
+    graphs.write("links.csv", "a,\"b\nc\"\n");
+    graphs.run("import --input links.csv --ids text --keep web");
 
-graphs.run("pagerank --graph web --into pr");
+    graphs.run("pagerank --graph web --into pr");
 
-assertThat(failureOf("export --graph web --columns pr --output o")).startsWith("kept:web: expected");
-assertThat(failureOf("pagerank --graph web --output p")).startsWith("kept:web: expected");
-}
+    assertThat(failureOf("export --graph web --columns pr --output o"))
+        .startsWith("kept:web: expected");
+    assertThat(failureOf("pagerank --graph web --output p")).startsWith("kept:web: expected");
+  }
 
-@Test
-void failedImportIsNotResumedOverALaterOne() {
-graphs.write("bad", "1 x\n");
-Submission early = graphs.start("import --input bad --keep web");
-assertThat(graphs.failureOf(early)).contains("bad");
-keep(false);
+  @Test
+  void failedImportIsNotResumedOverALaterOne() {
+    graphs.write("bad", "1 x\n");
+    Submission early = graphs.start("import --input bad --keep web");
+    assertThat(graphs.failureOf(early)).contains("bad");
+    keep(false);
 
-assertThat(graphs.ask(new Request.Resume(early.spec().name())).toString()).contains("the graph web was saved after");
-}
+    assertThat(graphs.ask(new Request.Resume(early.spec().name())).toString())
+        .contains("the graph web was saved after");
+  }
 
-@Test
-void servingJobSavesTheKeptGraphAsItsInput() {
-keep(true);
-List<Long> counted = new ArrayList<>();
-graphs.cluster.offer("serving", () -> (tables, options) -> {
-Graph graph = Graph.declare(tables, "graph", GraphInput.from(options, GraphInput.Use.FOLLOW));
-ServedTable.declare(tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
-return controller -> { counted.add(graph.edgeCount(controller)); controller.serveForever(); };
-});
+  @Test
+  void servingJobSavesTheKeptGraphAsItsInput() {
+    keep(true);
+    List<Long> counted = new ArrayList<>();
+    graphs.cluster.offer(
+        "serving",
+        () ->
+            (tables, options) -> {
+              Graph graph =
+                  Graph.declare(tables, "graph", GraphInput.from(options, GraphInput.Use.FOLLOW));
+              ServedTable.declare(tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
+              return controller -> {
+                counted.add(graph.edgeCount(controller));
+                controller.serveForever();
+              };
+            });
 
-Submission job = graphs.start("serving --graph web");
-graphs.await(() -> !counted.isEmpty() || job.state().stopped());
+    Submission job = graphs.start("serving --graph web");
+    graphs.await(() -> !counted.isEmpty() || job.state().stopped());
 
-assertThat(job.failure()).isEmpty();
-assertThat(counted).containsExactly(602L);
-}
+    assertThat(job.failure()).isEmpty();
+    assertThat(counted).containsExactly(602L);
+  }
 
-@Test
+  @Test
   void mistakesAreNamed() {
     keep(true);
     graphs.run("pagerank --graph web --into pr");

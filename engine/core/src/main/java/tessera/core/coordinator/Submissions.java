@@ -325,8 +325,11 @@ final class Submissions {
     } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
       client.accept(new Reply.Accepted());
     } else if (catalog.keptInputs.laterThan(metadata).isPresent()) {
-client.accept(Reply.error("%s was saved after %s was submitted; run the job anew to replace it".formatted(catalog.keptInputs.laterThan(metadata).orElseThrow(), job.name())));
-} else if (laterVersionOfTable(metadata).isPresent()) {
+      client.accept(
+          Reply.error(
+              "%s was saved after %s was submitted; run the job anew to replace it"
+                  .formatted(catalog.keptInputs.laterThan(metadata).orElseThrow(), job.name())));
+    } else if (laterVersionOfTable(metadata).isPresent()) {
       TableInfo later = laterVersionOfTable(metadata).orElseThrow();
       client.accept(
           Reply.error(

@@ -16,7 +16,7 @@ import tessera.protocol.Member;
  */
 public final class Room {
   /** A job that outgrows this share of its most room would soon have outgrown all of it. */
-  public static final double NEARLY_ALL = 0.9;
+  private static final double NEARLY_ALL = 0.9;
 
   /** The room that was too little is tried again after this long: other jobs may have shared it. */
   private static final int RETRY_TICKS = 60 * Ticks.PER_SECOND;

@@ -196,10 +196,14 @@ public final class Arguments implements Options {
   }
 
   /** The table that a job publishes, without running its code. */
-  public static Optional<String> publishedTable(JobSpec job) { return valueIn(job, "--publish"); }
+  public static Optional<String> publishedTable(JobSpec job) {
+    return valueIn(job, "--publish");
+  }
 
-/** An option's value, without running the job's code. */
-public static Optional<String> valueIn(JobSpec job, String option) { try { return new Arguments(job.arguments(), job.directory()).optionalText(option);
+  /** An option's value, without running the job's code. */
+  public static Optional<String> valueIn(JobSpec job, String option) {
+    try {
+      return new Arguments(job.arguments(), job.directory()).optionalText(option);
     } catch (BadInputException _) {
       // A flag of the job's own.
       return Optional.empty();

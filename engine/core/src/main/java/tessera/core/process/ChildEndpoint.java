@@ -69,9 +69,8 @@ public final class ChildEndpoint {
         role.received(work.message());
       }
       case PipeMessage.Reset reset -> reset(reset);
-      case PipeMessage.ReleaseMemory _ ->
-          scheduler.shrinkHeap();
-      case PipeMessage.ResetDone _,  PipeMessage.Alive _ ->
+      case PipeMessage.ReleaseMemory _ -> scheduler.shrinkHeap();
+      case PipeMessage.ResetDone _, PipeMessage.Alive _ ->
           throw new IllegalStateException("a child process got a message that only it can send");
     }
   }

@@ -20,8 +20,6 @@ sealed interface PipeMessage {
   /** To the child: give unused heap back to the system. */
   record ReleaseMemory() implements PipeMessage {}
 
-  
-
   /** From a child that has a job and nothing else to say. */
   record Alive() implements PipeMessage {}
 }

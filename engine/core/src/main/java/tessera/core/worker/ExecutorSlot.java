@@ -1,15 +1,6 @@
 package tessera.core.worker;
 
-
-import java.time.Duration;
-import java.util.Comparator;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,7 +10,6 @@ import tessera.core.task.Ticks;
 import tessera.core.worker.executor.ExecutorMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.ExecutorMemory;
-import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -27,12 +17,10 @@ import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
 import tessera.protocol.Processes;
 import tessera.protocol.Wire;
-import tessera.protocol.spi.Scheduler;
-
 
 /**
- * One job on one worker: its reservation, and its executor. Its last progress outlives the executor,
- * as it may tell a failure. Runs on the event loop.
+ * One job on one worker: its reservation, and its executor. Its last progress outlives the
+ * executor, as it may tell a failure. Runs on the event loop.
  *
  * <pre>
  * requested --its reservation is free--&gt; starting --its first report--&gt; ready
@@ -55,7 +43,7 @@ final class ExecutorSlot implements Launcher.Listener {
   private ProcessPool.@Nullable Lease lease;
   private long id;
   private long heapBytes;
-private long nextHeapLimit = Long.MAX_VALUE;
+  private long nextHeapLimit = Long.MAX_VALUE;
   private boolean failedToStart;
   private long ticksToRestart;
   private long ticksToRelease;
@@ -92,21 +80,27 @@ private long nextHeapLimit = Long.MAX_VALUE;
     ExecutorMemory budget = new ExecutorMemory(shareBytes, worker.threads());
     id = executorId;
     heapBytes = hasBudget() ? budget.heapBytes() : Math.min(shareBytes, nextHeapLimit);
-nextHeapLimit = Long.MAX_VALUE;
+    nextHeapLimit = Long.MAX_VALUE;
     var options = new Launcher.Options(Launcher.Role.EXECUTOR, heapBytes, request.vectorApi());
-    lease = pool.acquire(new ProcessPool.Demand(request.name(), options, request.code(), hasBudget() ? budget.offHeapBytes() : Long.MAX_VALUE), this);
+    lease =
+        pool.acquire(
+            new ProcessPool.Demand(
+                request.name(),
+                options,
+                request.code(),
+                hasBudget() ? budget.offHeapBytes() : Long.MAX_VALUE),
+            this);
     send(new ExecutorMessage.Assign(worker, request.job(), id));
     directed.ifPresent(this::send);
   }
 
-    void directed(long term, Message.JobDirective job) {
-      var latest = new ExecutorMessage.Directed(term, job.epoch(), job.member(), job.slowHosts());
-      if (!directed.equals(Optional.of(latest))) {
-        directed = Optional.of(latest);
-        send(latest);
-      }
+  void directed(long term, Message.JobDirective job) {
+    var latest = new ExecutorMessage.Directed(term, job.epoch(), job.member(), job.slowHosts());
+    if (!directed.equals(Optional.of(latest))) {
+      directed = Optional.of(latest);
+      send(latest);
     }
-
+  }
 
   /** Ends its executor, and gives up its reservation. */
   void release(boolean reusable) {
@@ -121,35 +115,36 @@ nextHeapLimit = Long.MAX_VALUE;
   @Override
   public void received(byte[] message) {
     ExecutorMessage.Report report = Wire.decode(ExecutorMessage.Report.class, message);
-      boolean news =
-          ready.isEmpty()
-              || !report.progress().failure().equals(progress.flatMap(last -> last.failure()));
-      ready = Optional.of(report.executor());
-      failedToStart = false;
-      if (progress.flatMap(last -> last.failure()).filter(why -> why.isViolation()).isEmpty()) {
-        progress = Optional.of(report.progress());
-      }
-      if (news) {
-        onChange.run();
-      }
+    boolean news =
+        ready.isEmpty()
+            || !report.progress().failure().equals(progress.flatMap(last -> last.failure()));
+    ready = Optional.of(report.executor());
+    failedToStart = false;
+    if (progress.flatMap(last -> last.failure()).filter(why -> why.isViolation()).isEmpty()) {
+      progress = Optional.of(report.progress());
     }
-
+    if (news) {
+      onChange.run();
+    }
+  }
 
   @Override
   public void exited(ProcessExit exit) {
-      LOG.warn("{}: its executor {}\n{}", request.name(), exit.description(), exit.stack());
-      // One that cannot even start is not tried again at once.
-      failedToStart = ready.isEmpty() && exit.cause() != Cause.RESIZED;
-      ticksToRestart = failedToStart ? RESTART_TICKS : 0;
-      if (ready.isPresent() || exited.isEmpty()) {
-        exited = Optional.of(new Processes.Exited(id, exit));
-      }
-      dropExecutor();
-      onChange.run();
+    LOG.warn("{}: its executor {}\n{}", request.name(), exit.description(), exit.stack());
+    // One that cannot even start is not tried again at once.
+    failedToStart = ready.isEmpty() && exit.cause() != Cause.RESIZED;
+    ticksToRestart = failedToStart ? RESTART_TICKS : 0;
+    if (ready.isPresent() || exited.isEmpty()) {
+      exited = Optional.of(new Processes.Exited(id, exit));
     }
+    dropExecutor();
+    onChange.run();
+  }
 
-
-  /** Garbage can swell a heap by gigabytes in a second, so growth by this much does not wait for its turn. */
+  /**
+   * Garbage can swell a heap by gigabytes in a second, so growth by this much does not wait for its
+   * turn.
+   */
   void releaseMemoryIfDue(long growthBytes) {
     leastBytes = Math.min(leastBytes, residentBytes());
     if (lease != null && (residentBytes() - leastBytes > growthBytes || ticksToRelease <= 0)) {
@@ -160,19 +155,27 @@ nextHeapLimit = Long.MAX_VALUE;
   }
 
   /** Ends its executor, so that the next has at most this heap. */
-void shrink(long bytes, String why) {
-nextHeapLimit = bytes >> 20 << 20;
-kill(Cause.RESIZED, "starts again with a heap of %d MiB: %s".formatted(bytes >> 20, why));
-}
+  void shrink(long bytes, String why) {
+    nextHeapLimit = bytes >> 20 << 20;
+    kill(Cause.RESIZED, "starts again with a heap of %d MiB: %s".formatted(bytes >> 20, why));
+  }
 
-void kill(Cause cause, String description) {
+  void kill(Cause cause, String description) {
     if (lease != null) {
       lease.kill(new ProcessExit(cause, description));
     }
   }
 
   Processes.Report report() {
-    return new Processes.Report(request.job(), reservedBytes, yields(), request.serves(), ready, lease != null && lease.isSilent(), failedToStart, exited);
+    return new Processes.Report(
+        request.job(),
+        reservedBytes,
+        yields(),
+        request.serves(),
+        ready,
+        lease != null && lease.isSilent(),
+        failedToStart,
+        exited);
   }
 
   Optional<Message.JobProgress> progress() {
@@ -202,19 +205,19 @@ void kill(Cause cause, String description) {
     return !hasBudget() && !request.serves();
   }
 
-boolean hasBudget() {
-      return request.budgetBytes() != JobSpec.DEFAULT_MEMORY;
-    }
+  boolean hasBudget() {
+    return request.budgetBytes() != JobSpec.DEFAULT_MEMORY;
+  }
 
-    private void dropExecutor() {
-      lease = null;
-      ready = Optional.empty();
-      progress = progress.filter(last -> last.failure().isPresent());
-    }
+  private void dropExecutor() {
+    lease = null;
+    ready = Optional.empty();
+    progress = progress.filter(last -> last.failure().isPresent());
+  }
 
-    private void send(ExecutorMessage message) {
-      if (lease != null) {
-        lease.send(Wire.encode(ExecutorMessage.class, message));
-      }
+  private void send(ExecutorMessage message) {
+    if (lease != null) {
+      lease.send(Wire.encode(ExecutorMessage.class, message));
     }
   }
+}

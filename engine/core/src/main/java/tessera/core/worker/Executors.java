@@ -1,32 +1,19 @@
 package tessera.core.worker;
 
-import java.util.stream.LongStream;
 import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.stream.LongStream;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Launcher;
 import tessera.core.task.Ticks;
-import tessera.core.worker.executor.ExecutorMessage;
-import tessera.protocol.EpochPlan;
-import tessera.protocol.ExecutorMemory;
-import tessera.protocol.Failure;
-import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
-import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
 import tessera.protocol.Processes;
-import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
 /**
@@ -44,7 +31,9 @@ import tessera.protocol.spi.Scheduler;
  * reserve more, so no job fails for another batch job's memory.
  */
 final class Executors {
-  /** What the JVM of a job without a budget may take besides its heap and the collector's tables. */
+  /**
+   * What the JVM of a job without a budget may take besides its heap and the collector's tables.
+   */
   private static final long JVM_BYTES = 256 << 20;
 
   /** Those tables take up to one of so many parts of a heap. */
@@ -76,7 +65,11 @@ final class Executors {
     worker = settings.member();
     memoryBytes = settings.memoryBytes();
     contention = new ProcessorContention(settings.cores(), scheduler.nowNanos());
-    pool = new ProcessPool(launcher, Optional.of(new Launcher.Options(Launcher.Role.EXECUTOR, worker.heapBytes(), false)), 1);
+    pool =
+        new ProcessPool(
+            launcher,
+            Optional.of(new Launcher.Options(Launcher.Role.EXECUTOR, worker.heapBytes(), false)),
+            1);
   }
 
   /** Of the job's executor, or 0 if it has none. */
@@ -106,7 +99,8 @@ final class Executors {
       }
     }
     for (Processes.Request request : requests.wanted()) {
-      ExecutorSlot slot = byJob.computeIfAbsent(request.job(), _ -> new ExecutorSlot(request, worker, onChange));
+      ExecutorSlot slot =
+          byJob.computeIfAbsent(request.job(), _ -> new ExecutorSlot(request, worker, onChange));
       slot.request = request;
       slot.requested = true;
       directive
@@ -125,7 +119,7 @@ final class Executors {
       contention.measured(scheduler.nowNanos(), pool.cpuNanos());
     }
     byJob.values().forEach(ExecutorSlot::tick);
-running().forEach(this::reserveForTables);
+    running().forEach(this::reserveForTables);
     relievePressure();
     measureSoonIfNearlyFull();
     startRequested();
@@ -145,7 +139,6 @@ running().forEach(this::reserveForTables);
         byJob.values().stream().map(ExecutorSlot::report).toList());
   }
 
-
   /** Oldest job first, so that all workers favour the same one. */
   private void startRequested() {
     for (ExecutorSlot slot : byJob.values()) {
@@ -160,7 +153,10 @@ running().forEach(this::reserveForTables);
     }
   }
 
-  /** A job that cannot have all of its reservation holds none, so that two never wait for each other. */
+  /**
+   * A job that cannot have all of its reservation holds none, so that two never wait for each
+   * other.
+   */
   private void reserve(ExecutorSlot slot, long bytes) {
     boolean fits = processes().hasRoomFor(slot.request);
     if (!fits || slot.heapBytes() < Math.min(bytes, worker.heapBytes())) {
@@ -176,7 +172,10 @@ running().forEach(this::reserveForTables);
     slot.reservedBytes = fits ? bytes : 0;
   }
 
-  /** A job keeps room for twice its tables. A later one then waits, and does not make it run out first. */
+  /**
+   * A job keeps room for twice its tables. A later one then waits, and does not make it run out
+   * first.
+   */
   private void reserveForTables(ExecutorSlot slot) {
     long tableBytes = slot.progress().map(Message.JobProgress::mutableBytes).orElse(0L);
     long wanted = Math.min(2 * tableBytes, slot.heapBytes());
@@ -194,10 +193,16 @@ running().forEach(this::reserveForTables);
     } else if (slot.reservedBytes + freeBytes() == memoryBytes) {
       return worker.heapBytes();
     }
-    List<ExecutorSlot> sharing = byJob.values().stream().filter(each -> each.reservedBytes > 0 && !each.hasBudget()).toList();
+    List<ExecutorSlot> sharing =
+        byJob.values().stream()
+            .filter(each -> each.reservedBytes > 0 && !each.hasBudget())
+            .toList();
     long[] reserved = sharing.stream().mapToLong(each -> each.reservedBytes).toArray();
     long bytes = freeBytes() + LongStream.of(reserved).sum();
-    return HeapShares.divide(bytes - bytes / COLLECTOR_PARTS, worker.heapBytes(), reserved)[sharing.indexOf(slot)] >> 20 << 20;
+    return HeapShares.divide(bytes - bytes / COLLECTOR_PARTS, worker.heapBytes(), reserved)[
+            sharing.indexOf(slot)]
+        >> 20
+        << 20;
   }
 
   private List<ExecutorSlot> running() {
@@ -230,40 +235,54 @@ running().forEach(this::reserveForTables);
     return memoryBytes + JVM_BYTES * running.size();
   }
 
+  /** Idle processes go first, then garbage, and only then an executor. */
+  private void relievePressure() {
+    List<ExecutorSlot> running = running();
+    long resident = running.stream().mapToLong(ExecutorSlot::residentBytes).sum();
+    if (running.isEmpty() || resident + pool.idleBytes() < memoryBytes / 4 * 3) {
+      return;
+    }
+    pool.keepIdle(0);
+    if (running.size() > 1) {
+      running.forEach(slot -> slot.releaseMemoryIfDue(memoryBytes / RELEASE_GROWTH_PARTS));
+    }
+    if (resident > limitBytes(running)) {
+      evictOne(running, resident);
+    }
+  }
 
-/** Idle processes go first, then garbage, and only then an executor. */
-private void relievePressure() {
-List<ExecutorSlot> running = running();
-long resident = running.stream().mapToLong(ExecutorSlot::residentBytes).sum();
-if (running.isEmpty() || resident + pool.idleBytes() < memoryBytes / 4 * 3) { return; }
-pool.keepIdle(0);
-if (running.size() > 1) { running.forEach(slot -> slot.releaseMemoryIfDue(memoryBytes / RELEASE_GROWTH_PARTS)); }
-if (resident > limitBytes(running)) { evictOne(running, resident); }
-}
+  private void evictOne(List<ExecutorSlot> running, long resident) {
+    for (ExecutorSlot slot : running) {
+      long heapBytes = Math.max(slot.heapBytes(), shareOf(slot));
+      if (!slot.hasBudget()
+          && slot.residentBytes() > heapBytes + heapBytes / COLLECTOR_PARTS + JVM_BYTES) {
+        slot.kill(Cause.OUT_OF_MEMORY, "ran out of memory: " + taken(slot, resident));
+        return;
+      }
+    }
+    for (ExecutorSlot slot : running.subList(1, running.size()).reversed()) {
+      // An eighth is left for the collector's tables, and for the others to grow.
+      long left = (limitBytes(running) - resident + slot.residentBytes() - JVM_BYTES) / 8 * 7;
+      if (slot.yields()
+          && left < slot.heapBytes()
+          && left >= HeapShares.HEADROOM * slot.reservedBytes) {
+        slot.shrink(Math.min(left, shareOf(slot)), taken(slot, resident));
+        return;
+      }
+    }
+    running.stream()
+        .filter(slot -> slot.heapBytes() > shareOf(slot) && excessOf(slot) > 0)
+        .max(Comparator.comparingLong(this::excessOf))
+        .ifPresent(slot -> slot.shrink(shareOf(slot), taken(slot, resident)));
+  }
 
-private void evictOne(List<ExecutorSlot> running, long resident) {
-for (ExecutorSlot slot : running) {
-long heapBytes = Math.max(slot.heapBytes(), shareOf(slot));
-if (!slot.hasBudget() && slot.residentBytes() > heapBytes + heapBytes / COLLECTOR_PARTS + JVM_BYTES) {
-slot.kill(Cause.OUT_OF_MEMORY, "ran out of memory: " + taken(slot, resident));
-return;
-}
-}
-for (ExecutorSlot slot : running.subList(1, running.size()).reversed()) {
-// An eighth is left for the collector's tables, and for the others to grow.
-long left = (limitBytes(running) - resident + slot.residentBytes() - JVM_BYTES) / 8 * 7;
-if (slot.yields() && left < slot.heapBytes() && left >= HeapShares.HEADROOM * slot.reservedBytes) {
-slot.shrink(Math.min(left, shareOf(slot)), taken(slot, resident));
-return;
-}
-}
-running.stream().filter(slot -> slot.heapBytes() > shareOf(slot) && excessOf(slot) > 0).max(Comparator.comparingLong(this::excessOf))
-.ifPresent(slot -> slot.shrink(shareOf(slot), taken(slot, resident)));
-}
+  private long excessOf(ExecutorSlot slot) {
+    return slot.residentBytes() - JVM_BYTES - shareOf(slot);
+  }
 
-private long excessOf(ExecutorSlot slot) { return slot.residentBytes() - JVM_BYTES - shareOf(slot); }
-
-private String taken(ExecutorSlot slot, long allBytes) {
-return "it took %d MiB, and other jobs %d, of the worker's %d".formatted(slot.residentBytes() >> 20, (allBytes - slot.residentBytes()) >> 20, memoryBytes >> 20);
-}
+  private String taken(ExecutorSlot slot, long allBytes) {
+    return "it took %d MiB, and other jobs %d, of the worker's %d"
+        .formatted(
+            slot.residentBytes() >> 20, (allBytes - slot.residentBytes()) >> 20, memoryBytes >> 20);
+  }
 }

@@ -1,6 +1,5 @@
 package tessera.graph.kept;
 
-import tessera.graph.saved.UnwritableIds;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +12,7 @@ import tessera.graph.Graph;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.Import;
 import tessera.graph.saved.PartFiles;
+import tessera.graph.saved.UnwritableIds;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Wire;
 
@@ -48,7 +48,9 @@ record GraphKeeper(KeptGraphTable.Attached graph, BuiltForm built, InputTable.Lo
     return Wire.encode(
         KeptGraph.Summary.class,
         new KeptGraph.Summary(
-            files, ids, own.ids() instanceof Import.Names names ? names.unwritable() : new UnwritableIds(),
+            files,
+            ids,
+            own.ids() instanceof Import.Names names ? names.unwritable() : new UnwritableIds(),
             built.write(partition, graph.placement, part),
             partition == 0 ? built.describe(loaded, graph.placement) : Optional.empty()));
   }

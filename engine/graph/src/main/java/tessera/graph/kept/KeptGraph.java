@@ -1,17 +1,17 @@
 package tessera.graph.kept;
 
-import tessera.api.BadInputException;
-import java.util.stream.Stream;
-import tessera.graph.GraphInput;
-import tessera.graph.saved.UnwritableIds;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
 import tessera.core.step.KeptInput;
+import tessera.graph.GraphInput;
 import tessera.graph.saved.PartFiles;
+import tessera.graph.saved.UnwritableIds;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Wire;
 
@@ -36,7 +36,8 @@ final class KeptGraph {
    */
   record Summary(
       PartFiles.Part files,
-      List<VertexOrder.Block> ids, UnwritableIds unwritable,
+      List<VertexOrder.Block> ids,
+      UnwritableIds unwritable,
       BuiltForm.Offsets offsets,
       Optional<BuiltForm.Whole> built) {}
 
@@ -72,15 +73,20 @@ final class KeptGraph {
   }
 
   /** Throws if the job would write all of these ids, in a format that cannot hold one of them. */
-void requireWritable(GraphInput input) {
-String format = input.edgeOptions().outputFormat().name();
-Optional<String> problem = summaries.stream().flatMap(each -> Stream.ofNullable(each.unwritable.problems().get(format))).findFirst();
-if (problem.isPresent() && input.edgeOptions().grouping().isEmpty() && input.changes().locations().isEmpty()) {
-throw new BadInputException(input.location() + ": " + problem.get());
-}
-}
+  void requireWritable(GraphInput input) {
+    String format = input.edgeOptions().outputFormat().name();
+    Optional<String> problem =
+        summaries.stream()
+            .flatMap(each -> Stream.ofNullable(each.unwritable.problems().get(format)))
+            .findFirst();
+    if (problem.isPresent()
+        && input.edgeOptions().grouping().isEmpty()
+        && input.changes().locations().isEmpty()) {
+      throw new BadInputException(input.location() + ": " + problem.get());
+    }
+  }
 
-boolean hasNames() {
+  boolean hasNames() {
     return summaries.stream().anyMatch(each -> each.files.manifest().hasNames());
   }
 }

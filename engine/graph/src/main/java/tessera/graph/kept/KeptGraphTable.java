@@ -75,7 +75,7 @@ public final class KeptGraphTable implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     Optional<KeptInput> source = input.keptName().map(steps::openKept);
     source.ifPresent(kept -> files.show(new KeptGraph(kept, KeptGraph.Source.NONE)));
-source.ifPresent(_ -> files.shown().requireWritable(input));
+    source.ifPresent(_ -> files.shown().requireWritable(input));
     // A job stays with the way in which it first loaded. What it has adopted has no layout to
     // record.
     boolean wasAdopted = recorded.filter(earlier -> earlier.layout().length == 0).isPresent();

@@ -1,10 +1,10 @@
 package tessera.graph.view;
 
-import tessera.api.BadInputException;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Kept;
 import tessera.core.input.LocalFiles;
@@ -86,9 +86,10 @@ public final class GraphProvider implements InputProvider {
 
   @Override
   public Optional<InputEstimate> estimate(Input<?> handle, FileStore files) throws IOException {
-if (handle.kept().source().isPresent()) {
-throw new BadInputException("a plan is made from files, so give the --input from which the kept graph was imported");
-}
+    if (handle.kept().source().isPresent()) {
+      throw new BadInputException(
+          "a plan is made from files, so give the --input from which the kept graph was imported");
+    }
     return handle instanceof Graph graph && graph.builtFrom().isEmpty()
         ? Optional.of(
             GraphEstimate.of(

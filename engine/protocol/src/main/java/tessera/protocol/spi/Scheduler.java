@@ -2,7 +2,6 @@ package tessera.protocol.spi;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongConsumer;
 
 /**
  * A node's time and threads.
@@ -43,10 +42,8 @@ public interface Scheduler {
   /** Says that much memory has just become garbage. Returns at once. */
   default void releaseMemory() {}
 
-  /**
-   * Says that other processes need whatever memory this one can give back. Returns at once.
-   */
-default void shrinkHeap() {}
+  /** Says that other processes need whatever memory this one can give back. Returns at once. */
+  default void shrinkHeap() {}
 
   /**
    * On the event loop: the totals that show how well the machine serves this process.

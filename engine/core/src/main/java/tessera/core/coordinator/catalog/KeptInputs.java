@@ -1,7 +1,5 @@
 package tessera.core.coordinator.catalog;
 
-import tessera.protocol.Event.Field;
-import tessera.core.job.Arguments;
 import static tessera.core.metadata.JobMetadata.Pins.PIECE;
 import static tessera.protocol.KeptInfo.BASE;
 
@@ -17,6 +15,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tessera.core.job.Arguments;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Pins;
 import tessera.core.metadata.MetadataEntry;
@@ -24,6 +23,7 @@ import tessera.core.metadata.Term;
 import tessera.core.published.StoredPiece;
 import tessera.core.step.KeptInput;
 import tessera.core.store.Manifest;
+import tessera.protocol.Event.Field;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Member;
 import tessera.protocol.Reply;
@@ -140,11 +140,20 @@ public final class KeptInputs {
       // A column that was dropped while it was being carried over stays dropped.
       pieces.keySet().retainAll(intended.of(name).live.keySet());
     }
-    List<String> gone = intended.of(name).live.keySet().stream().filter(piece -> !pieces.containsKey(piece)).sorted().toList();
-if (pieces.containsKey(BASE) && !gone.isEmpty()) {
-job.events.add("note", Field.of("message", "The earlier graph %s goes with its columns %s".formatted(name, String.join(",", gone))));
-}
-catalog.copyToStore(job.spec(), staged.manifest());
+    List<String> gone =
+        intended.of(name).live.keySet().stream()
+            .filter(piece -> !pieces.containsKey(piece))
+            .sorted()
+            .toList();
+    if (pieces.containsKey(BASE) && !gone.isEmpty()) {
+      job.events.add(
+          "note",
+          Field.of(
+              "message",
+              "The earlier graph %s goes with its columns %s"
+                  .formatted(name, String.join(",", gone))));
+    }
+    catalog.copyToStore(job.spec(), staged.manifest());
     TableInfo version = add(name, pieces, staged.manifest(), changes);
     Map<String, Long> left = new TreeMap<>();
     (pieces.containsKey(BASE) ? Set.of(BASE) : pieces.keySet())
@@ -196,18 +205,28 @@ catalog.copyToStore(job.spec(), staged.manifest());
         .findFirst();
   }
 
-  /** What a failed job would replace if it went on, though that was saved after the job was submitted. */
-public Optional<String> laterThan(JobMetadata job) {
-Optional<String> target = Arguments.valueIn(job.spec(), "--keep");
-String name = target.or(() -> Arguments.valueIn(job.spec(), "--graph")).orElse("");
-List<String> columns = Arguments.valueIn(job.spec(), "--into").map(all -> List.of(all.split(",", -1))).orElse(List.of());
-return piecesOf(recorded.of(name).live).stream()
-.filter(piece -> target.isPresent() ? piece.name().equals(BASE) : columns.contains(piece.name()))
-.filter(piece -> piece.version().manifest().id() > job.id && job.publication.get().isEmpty())
-.findFirst().map(piece -> nameOf(name, piece.name()));
-}
+  /**
+   * What a failed job would replace if it went on, though that was saved after the job was
+   * submitted.
+   */
+  public Optional<String> laterThan(JobMetadata job) {
+    Optional<String> target = Arguments.valueIn(job.spec(), "--keep");
+    String name = target.or(() -> Arguments.valueIn(job.spec(), "--graph")).orElse("");
+    List<String> columns =
+        Arguments.valueIn(job.spec(), "--into")
+            .map(all -> List.of(all.split(",", -1)))
+            .orElse(List.of());
+    return piecesOf(recorded.of(name).live).stream()
+        .filter(
+            piece ->
+                target.isPresent() ? piece.name().equals(BASE) : columns.contains(piece.name()))
+        .filter(
+            piece -> piece.version().manifest().id() > job.id && job.publication.get().isEmpty())
+        .findFirst()
+        .map(piece -> nameOf(name, piece.name()));
+  }
 
-/** The caller confirms its leadership before it passes on the reply. */
+  /** The caller confirms its leadership before it passes on the reply. */
   public void answer(Request.OfKept request, Consumer<Reply> client) {
     switch (request) {
       case Request.ListKept _ ->

@@ -1,8 +1,5 @@
 package tessera.core.coordinator.job;
 
-import tessera.protocol.Event.Field;
-import tessera.protocol.Placement;
-import tessera.core.health.Room;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,7 +13,9 @@ import tessera.core.metadata.Term;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.EpochPlan;
+import tessera.protocol.Event.Field;
 import tessera.protocol.Member;
+import tessera.protocol.Placement;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.Processes;
 
@@ -40,10 +39,12 @@ final class ExecutorAllocation {
 
   private static final int BATCH_PATIENCE_TICKS = 15 * Ticks.PER_SECOND;
 
-  /** A job reserves this much more than a heap that it has outgrown. It gets more if more is free. */
-private static final double GROWTH = 1.125;
+  /**
+   * A job reserves this much more than a heap that it has outgrown. It gets more if more is free.
+   */
+  private static final double GROWTH = 1.125;
 
-private static final long NOT_WAITING = -1;
+  private static final long NOT_WAITING = -1;
 
   private final FailureDetector failureDetector;
   private final TickClock clock;
@@ -52,12 +53,13 @@ private static final long NOT_WAITING = -1;
 
   private Processes.Request request;
   private boolean requested;
-private double leastShare;
+  private double leastShare;
 
-/** Whether it has reserved more since its last epoch began, and so waits for room as a new job does. */
-private boolean needsAllWorkers;
-
-
+  /**
+   * Whether it has reserved more since its last epoch began, and so waits for room as a new job
+   * does.
+   */
+  private boolean needsAllWorkers;
 
   private long shortOfRoomSinceTick = NOT_WAITING;
   private long halfReadySinceTick = NOT_WAITING;
@@ -81,35 +83,42 @@ private boolean needsAllWorkers;
         metadata.spec().codeId(),
         metadata.spec().memoryBytes(),
         metadata.job().needs().vectorApi(),
-        metadata.job().serves(), leastShare); }
+        metadata.job().serves(),
+        leastShare);
+  }
 
-/**
- * The job has run out of memory. Unless its heaps were nearly all that they can be, it reserves more than they had,
- * and this returns true.
- *
- * @param full the members on which that showed; empty if that is not known
- */
-boolean reserveMore(EpochPlan plan, Set<Member> full) {
-double share = 0;
-List<Placement.Machine> machines = plan.placement().machines();
-for (int rank = 0; rank < machines.size(); rank++) {
-Member member = plan.members().get(rank);
-long heapBytes = machines.get(rank).heapBytes();
-Processes worker = failureDetector.processes(member);
-long most = Math.min(machines.get(rank).wholeHeapBytes(), worker.attainableBy(metadata.id));
-if ((full.isEmpty() || full.contains(member)) && heapBytes < Room.NEARLY_ALL * most) {
-share = Math.max(share, Math.min(GROWTH * heapBytes, (double) most) / worker.memoryBytes());
-}
-}
-if (share > 0) {
-leastShare = Math.max(leastShare, share);
-request = newRequest();
-needsAllWorkers = true;
-shortOfRoomSinceTick = NOT_WAITING; } else if (machines.stream().anyMatch(each -> each.heapBytes() < Room.NEARLY_ALL * each.wholeHeapBytes())) {
-metadata.events.add("note", Field.of("message", "Its heaps cannot grow, since jobs that serve have reserved the rest of the memory"));
-}
-return share > 0;
-}
+  /**
+   * The job has run out of memory. Unless its heaps were all that they can be, it reserves more
+   * than they had, and this returns true.
+   *
+   * @param full the members on which that showed; empty if that is not known
+   */
+  boolean reserveMore(EpochPlan plan, Set<Member> full) {
+    double share = 0;
+    List<Placement.Machine> machines = plan.placement().machines();
+    for (int rank = 0; rank < machines.size(); rank++) {
+      Member member = plan.members().get(rank);
+      long heapBytes = machines.get(rank).heapBytes();
+      Processes worker = failureDetector.processes(member);
+      long most = Math.min(machines.get(rank).wholeHeapBytes(), worker.attainableBy(metadata.id));
+      if ((full.isEmpty() || full.contains(member)) && heapBytes >> 20 < most >> 20) {
+        share = Math.max(share, Math.min(GROWTH * heapBytes, (double) most) / worker.memoryBytes());
+      }
+    }
+    if (share > 0) {
+      leastShare = Math.max(leastShare, share);
+      request = newRequest();
+      needsAllWorkers = true;
+      shortOfRoomSinceTick = NOT_WAITING;
+    } else if (machines.stream().anyMatch(each -> each.heapBytes() < each.wholeHeapBytes())) {
+      metadata.events.add(
+          "note",
+          Field.of(
+              "message",
+              "Its heaps cannot grow, since jobs that serve have reserved the rest of the memory"));
+    }
+    return share > 0;
+  }
 
   /** What every worker is to be asked for, if anything yet. */
   Optional<Processes.Request> request() {
@@ -118,6 +127,7 @@ return share > 0;
 
   /** What the job is waiting for, if too few of these workers have memory for it. */
   Optional<String> lackOfMemory(List<Member> eligible) {
+    settleForAttainable(eligible);
     List<Processes> largeEnough =
         eligible.stream()
             .map(failureDetector::processes)
@@ -128,7 +138,9 @@ return share > 0;
     boolean impatient =
         shortOfRoomSinceTick != NOT_WAITING && clock.now() - shortOfRoomSinceTick > ROOM_TICKS;
     int wanted = impatient ? Judge.fewestKept(largeEnough.size()) : largeEnough.size();
-    if (withRoom >= (hasRun() && !needsAllWorkers ? least : Math.max(least, wanted))) { return Optional.empty(); }
+    if (withRoom >= (hasRun() && !needsAllWorkers ? least : Math.max(least, wanted))) {
+      return Optional.empty();
+    }
     if (shortOfRoomSinceTick == NOT_WAITING || withRoom < Judge.fewestKept(largeEnough.size())) {
       shortOfRoomSinceTick = clock.now();
     }
@@ -147,8 +159,27 @@ return share > 0;
             : needs + "and other jobs have taken it");
   }
 
+  /**
+   * A job that serves may have grown since. Waiting would then never end, so this one tries what is
+   * left.
+   */
+  private void settleForAttainable(List<Member> eligible) {
+    double most =
+        eligible.stream()
+            .map(failureDetector::processes)
+            .filter(worker -> leastShare > 0 && !worker.hasRoomFor(request))
+            .mapToDouble(worker -> (double) worker.attainableBy(metadata.id) / worker.memoryBytes())
+            .min()
+            .orElse(leastShare);
+    if (most < leastShare) {
+      leastShare = most;
+      request = newRequest();
+    }
+  }
+
   /** The job is waiting for something else. */
-  void suspend() { requested = hasRun() && !needsAllWorkers;
+  void suspend() {
+    requested = hasRun() && !needsAllWorkers;
     halfReadySinceTick = NOT_WAITING;
     health.endStart();
   }
@@ -190,7 +221,7 @@ return share > 0;
     halfReadySinceTick = NOT_WAITING;
     health.endStart();
     needsAllWorkers = false;
-return Optional.of(ready);
+    return Optional.of(ready);
   }
 
   /**

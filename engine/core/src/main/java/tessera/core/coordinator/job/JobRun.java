@@ -202,10 +202,11 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void recoverOrFail(Setback setback) {
-if (setback.lacksMemory() && executors.reserveMore(epoch().orElseThrow().barrier.plan, setback.reasons().keySet())) {
-epochFailed(setback.cause() + "; it had only its share of the heap, and now reserves more");
-return;
-}
+    if (setback.lacksMemory()
+        && executors.reserveMore(epoch().orElseThrow().barrier.plan, setback.reasons().keySet())) {
+      epochFailed(setback.cause() + "; it had only its share of the heap, and now reserves more");
+      return;
+    }
     if (!(attempts.decide(epoch().orElseThrow(), setback) instanceof Decision.Retry retry)) {
       fail(setback.failure(), setback.workers());
       return;

@@ -29,7 +29,9 @@ record Setback(Attempt.End end, String cause, Failure failure, Map<Member, Strin
             || faults.first() instanceof Fault.MissingFile);
   }
 
-
-/** Whether the executors' heaps were too small. */
-boolean lacksMemory() { return end instanceof Attempt.NoRoom || (end instanceof Attempt.Exits exits && exits.room().isPresent()); }
+  /** Whether the executors' heaps were too small. */
+  boolean lacksMemory() {
+    return end instanceof Attempt.NoRoom
+        || (end instanceof Attempt.Exits exits && exits.room().isPresent());
+  }
 }
