@@ -127,6 +127,6 @@ public class NameLoops {
     for (int i = 0; i < keys.size(); i += 2) {
       sorter.add((int) keys.get(i), (int) keys.get(i + 1));
     }
-    sorter.sort(visitor);
+    sorter.sort(1, visitor);
   }
 }

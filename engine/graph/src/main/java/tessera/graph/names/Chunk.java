@@ -29,6 +29,7 @@ final class Chunk {
   private final NameTable names;
   private final KeySorter sorter = new KeySorter();
   private final boolean weighted;
+  private long seed;
 
   // The rows, as in a RowBatch.
   private int rows;
@@ -106,6 +107,7 @@ final class Chunk {
       positions = new int[names.size() + names.size() / 8];
     }
     sorter.sort(
+        seed,
         new KeySorter.Visitor() {
           private int position;
 
@@ -146,6 +148,7 @@ final class Chunk {
 
   /** Begins a chunk. See {@link NameTable#clear}. */
   void clear(long seed) {
+    this.seed = seed;
     names.clear(seed);
     Arrays.fill(menuStarts, -1);
     rows = 0;

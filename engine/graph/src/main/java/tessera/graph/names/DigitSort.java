@@ -74,7 +74,7 @@ final class DigitSort {
     }
   }
 
-  private static long median(long first, long second, long third) {
+  static long median(long first, long second, long third) {
     long low = min(first, second);
     long middle = min(first ^ second ^ low, third);
     return low ^ middle ^ min(low, middle);
@@ -84,7 +84,7 @@ final class DigitSort {
     return other + ((one - other) & ((one - other) >> 63));
   }
 
-  private static int isBelow(long one, long other) {
+  static int isBelow(long one, long other) {
     return (int) ((one - other) >>> 63);
   }
 }

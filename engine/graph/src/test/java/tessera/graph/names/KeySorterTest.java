@@ -11,7 +11,7 @@ class KeySorterTest {
   @Test
   void keysComeInOrderWithWhatTheyShare() {
     KeySorter sorter = new KeySorter();
-    for (int count : new int[] {100_000, 1, 2, 3, 8, 9, 512, 513, 5000}) {
+    for (int count : new int[] {100_000, 1, 2, 3, 8, 9, 1024, 1025, 5000}) {
       List<String> keys = Names.awkward(count, new Random(count));
       String text = String.join("", keys);
       sorter.begin(Names.bytes(text).array(), count);
@@ -20,6 +20,7 @@ class KeySorterTest {
       }
       List<String> sorted = new ArrayList<>();
       sorter.sort(
+          1,
           (start, end, shared) -> {
             String key = text.substring(start, end);
             assertThat(shared)
