@@ -30,6 +30,10 @@ public final class PlainLoops {
       case "BlockProduct" -> product(8192, 1024, 1).forEach(System.out::println);
       case "LogisticRegression" -> print(regression(new Clicks(1, 20), 1_000_000, 8, 300, 0.2));
       case "SmallBatches" -> print(regression(new Clicks(1, 20), 20_000, 50, 500, 0.2));
+      case "MatrixFactorisation" ->
+          PlainRowLoops.print(PlainRowLoops.factorisation(new Ratings(500_000, 15, 20), 100));
+      case "FeaturePropagation" ->
+          PlainRowLoops.print(PlainRowLoops.propagation(Path.of(arguments[1]), 10));
       case "UrlRank" -> printRanks(Path.of(arguments[1]));
       case "InvertedIndex" -> printIndex(Path.of(arguments[1]));
       default -> throw new IllegalArgumentException("no plain loop for " + arguments[0]);

@@ -1,5 +1,6 @@
 package org.example;
 
+import tessera.api.VectorTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,8 +37,9 @@ public final class TopicRank implements Job {
   record Ranks(double[] jumps, double damping) {
     static final Codec<Ranks> CODEC = Codec.ofRecord(Ranks.class);
 
-    double of(long topicBits, int topic, double received) {
-      return (topicBits >>> topic & 1) * jumps[topic] + damping * received;
+    /** Turns what a page has received into its ranks. */
+ void apply(long topicBits, double[] row) {
+   for (int topic = 0; topic < TOPICS; topic++) { row[topic] = (topicBits >>> topic & 1) * jumps[topic] + damping * row[topic]; }
     }
   }
 
@@ -51,8 +53,7 @@ public final class TopicRank implements Job {
     Merge.OfLongs union = Merge.ofLongs(0, (one, other) -> one | other);
     LongTable listed = tables.longs("listed", links.ranges(), union, Lifetime.ROUND);
     LongTable topics = tables.longs("topics", links.vertices(), union);
-    VertexVectors received =
-        VertexVectors.declare(tables, "received", links, TOPICS, Merge.exactSum(1), Lifetime.ROUND);
+    VectorTable received = tables.vectors("received", links.vertices(), TOPICS, Merge.exactSum(1), Lifetime.ROUND);
     List<LongAggregate> members =
         IntStream.range(0, TOPICS)
             .mapToObj(topic -> tables.longAggregate("members-" + topic, Merge.sum()))
@@ -91,15 +92,13 @@ public final class TopicRank implements Job {
             "spread",
             Ranks.CODEC,
             (partition, ranks) ->
-                received.sendAlong(
-                    partition,
-                    (page, topic) -> {
-                      double rank = ranks.of(page.get(topics), topic, received.get(page, topic));
-                      if (page.outDegree() == 0) {
-                        partition.update(dangling.get(topic), rank);
-                      }
-                      return rank / page.outDegree();
-                    }));
+partition.of(links).sendAlong(received, (page, row) -> {
+  page.get(received, row);
+  ranks.apply(page.get(topics), row);
+  for (int topic = 0; topic < TOPICS; topic++) {
+    if (page.outDegree() == 0) { partition.update(dangling.get(topic), row[topic]); }
+    row[topic] /= page.outDegree();
+  } }));
     var write =
         tables.kernel(
             "write",
@@ -107,11 +106,11 @@ public final class TopicRank implements Job {
             (partition, ranks) -> {
               Graph.View own = partition.of(links);
               Output.Lines lines = partition.of(output);
-              own.forEachVertex(
-                  page -> {
+              double[] row = new double[TOPICS]; own.forEachVertex(
+                  page -> { page.get(received, row); ranks.apply(page.get(topics), row);
                     own.ids().write(lines, page.id());
                     for (int topic = 0; topic < TOPICS; topic++) {
-                      lines.add(ranks.of(page.get(topics), topic, received.get(page, topic)));
+                      lines.add(row[topic]);
                     }
                     lines.endLine();
                   });

@@ -1,5 +1,7 @@
 package tessera.core.kernel;
 
+import tessera.core.table.NumberTable;
+import tessera.core.table.WorkerUpdates;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -98,6 +100,11 @@ final class RoundStep implements Step {
           (thread, index) -> runner.threadContexts.get(index).endRound(thread));
       runner.tables.sharedReads().clear();
       phase = "sending updates";
+ for (OwnedTable<?> table : runner.tables.all()) {
+   if (table instanceof NumberTable numbers && numbers.endKernels()) {
+     threads.forEach(WorkerUpdates.STRIPES, (thread, stripe) -> runner.threadContexts.get(thread.index()).sendCombined(numbers, stripe, thread));
+   }
+ }
       for (PreparedExchange exchange : runner.exchanges) {
         exchange.send(threads);
       }

@@ -1,5 +1,6 @@
 package tessera.core.table;
 
+import java.util.Objects;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
@@ -29,6 +30,11 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   private final RowFormat<?> format;
   private final Merger merger;
   private final int width;
+
+ /** Made on first use. */
+ private volatile @Nullable WorkerUpdates combined;
+
+
   private final AtomicReference<long[]> spareBatch = new AtomicReference<>(NONE);
 
   /** By partition, and guarded by it: the greatest value that this round has put at each key. */
@@ -53,6 +59,24 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
     width = format.width();
     ownPuts = new OwnPuts[placement.partitions()];
     puts = new LongMap[placement.partitions()];
+  }
+
+  public synchronized WorkerUpdates combined() {
+    WorkerUpdates made = Objects.requireNonNullElseGet(combined, () -> new WorkerUpdates(merger, width));
+    combined = made;
+    return made;
+  }
+
+  /** See {@link WorkerUpdates#endKernels}. */
+  public boolean endKernels() {
+    WorkerUpdates made = combined;
+    return made != null && made.endKernels();
+  }
+
+  /** What it takes apart from its partitions. */
+  public long sharedBytes() {
+    WorkerUpdates made = combined;
+    return made == null ? 0 : made.bytes();
   }
 
   public Merger merger() {

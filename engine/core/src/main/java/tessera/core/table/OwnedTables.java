@@ -51,7 +51,9 @@ public final class OwnedTables {
     this.ranges = ranges;
     tables = declared.stream().<OwnedTable<?>>map(this::hold).toList();
     sharedReads =
-        new SharedReads(placement.machines().get(worker).heapBytes() / READS_HEAP_FRACTION);
+        new SharedReads(
+            placement.machines().get(worker).heapBytes() / READS_HEAP_FRACTION,
+            (int) declared.stream().filter(RowTable.class::isInstance).count());
   }
 
   public SharedReads sharedReads() {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import tessera.core.step.TaskThread;
 
@@ -24,11 +25,20 @@ public final class SharedReads {
 
   private final Map<Request, CompletableFuture<byte[]>> answers = new ConcurrentHashMap<>();
   private final AtomicLong bytes = new AtomicLong();
+  private final Map<Integer, SharedRows> rowsByTable = new ConcurrentSkipListMap<>();
   private final long maxBytes;
+  private final int rowTables;
   private volatile boolean hasShared;
 
-  SharedReads(long maxBytes) {
+  SharedReads(long maxBytes, int rowTables) {
+    this.rowTables = rowTables;
     this.maxBytes = maxBytes;
+  }
+
+  /** Rows are shared key by key. */
+  public SharedRows rowsOf(NumberTable table) {
+    return rowsByTable.computeIfAbsent(
+        table.index(), _ -> new SharedRows(table.answerBytesEach(), maxBytes / rowTables));
   }
 
   /** As {@link TaskThread#ask}. Neither the request nor the answer may be changed. */
@@ -44,7 +54,7 @@ public final class SharedReads {
       return answer;
     }
     if (bytes.get() > maxBytes) {
-      clear();
+      forget();
     }
     answer = thread.ask(worker, request);
     if (hasShared
@@ -58,6 +68,11 @@ public final class SharedReads {
 
   /** Must be called after a round's last kernel. */
   public void clear() {
+    rowsByTable.values().forEach(SharedRows::endRound);
+    forget();
+  }
+
+  private void forget() {
     answers.clear();
     bytes.set(0);
   }

@@ -1,5 +1,6 @@
 package tessera.core.kernel;
 
+import tessera.core.stage.Work;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -56,7 +57,7 @@ final class FakeWorkers {
   Placement placement;
   int questions;
   int longestQuestion;
-  int longestAnswer;
+  int longestAnswer; long answeredBytes;
 
   String partSuffix = ".txt";
   int writingRound;
@@ -246,7 +247,7 @@ final class FakeWorkers {
       longestQuestion = Math.max(longestQuestion, question.length);
       byte[] answer = shares.get(worker).answer(question);
       longestAnswer = Math.max(longestAnswer, answer.length);
-      return CompletableFuture.completedFuture(answer);
+      answeredBytes += answer.length; return CompletableFuture.completedFuture(answer);
     }
 
     @Override

@@ -41,6 +41,7 @@ public final class RowRoutes {
   private final byte[] prefix;
   private final int width;
   private final boolean packs;
+  long warmed;
 
   /** Those that no thread is using. */
   private final Queue<Buffers> spare = new ConcurrentLinkedQueue<>();
@@ -126,11 +127,21 @@ public final class RowRoutes {
       int step = first == FOR_ALL ? 0 : width;
       synchronized (dense) {
         long[] pending = dense.pendingForAll();
+        warm(pending, vertices, Math.max(0, first), end);
         for (int i = Math.max(0, first), row = at; i < end; i++, row += step) {
           merger.merge(pending, vertices[i] * width, rows, row);
         }
       }
     }
+  }
+
+  /** Loads the rows of a range of vertices. */
+  void warm(long[] rows, int[] vertices, int from, int to) {
+    long seen = 0;
+    for (int i = from; i < to; i++) {
+      seen += merger.warm(rows, vertices[i] * width);
+    }
+    warmed = seen;
   }
 
   private Buffers borrow() {

@@ -37,11 +37,14 @@ public final class RowScatter {
   /** The totals of a window stay in a core's own cache. */
   private static final int WINDOW_LONGS = 32 << 10;
 
-  private static final double[] NO_WEIGHTS = {};
+  
+  
+  
+  /** Where the sources' rows begin in their array. In a large one, that is the start of a cache line. */
+  public static final int FIRST_ROW = 6;
 
-  /** Takes one piece of {@link GroupedRows}: a range of slots, and the number of its first edge. */
-  private interface PieceVisitor {
-    void visit(int row, char[] slots, int from, int to, int firstEdge);
+  private interface EdgeVisitor {
+    void visit(int row, int slot, double weight);
   }
 
   private final long identity;
@@ -55,15 +58,13 @@ public final class RowScatter {
   private final int windowBits;
   private final Workspace[] byThread;
 
-  /** By tile: the rows that this round has computed, by slot. */
+  /** By tile: the rows that this round has computed, by slot. Then copies of those of the hubs, by their blocks. */
   private final long[] @Nullable [] rowsByTile;
 
   /** The last round's arrays. A pass that needs their room gets it. */
   private SoftReference<long[] @Nullable []> spare = new SoftReference<>(null);
 
-  /** By hub: its tile and its slot, as {@link #sourceAt} gives them; or -1 if it sends nothing. */
-  private final long[] hubs;
-
+  private final boolean[] hubSends;
   private final long[] popularTotals;
   private volatile boolean hasValues;
   private volatile long bytes;
@@ -85,8 +86,7 @@ public final class RowScatter {
     windowBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(WINDOW_LONGS / width));
     byThread = new Workspace[routes.threads];
     Arrays.setAll(byThread, _ -> new Workspace());
-    rowsByTile = new long[edges.tiles()][];
-    hubs = new long[edges.hubs()];
+    rowsByTile = new long[edges.tiles() + Math.ceilDiv(edges.hubs(), blockVertices)][]; hubSends = new boolean[edges.hubs()];
     popularTotals = new long[edges.popularRoutes().size() * width];
     forgetValues();
   }
@@ -98,7 +98,7 @@ public final class RowScatter {
     int next = 0;
     for (int number = 0; number < partition.blocks().size(); number++) {
       EdgePartition.Block block = partition.blocks().get(number);
-      long[] rows = rowsOf(block.sources());
+      long[] rows = rowsOf(block.sources().tile(), block.sources().slots());
       evaluation.evaluate(number, next, block.endVertex(), rows);
       next = block.endVertex();
       SharedLists lists = block.sources().lists();
@@ -128,7 +128,7 @@ public final class RowScatter {
         Math.min(1, edges.popularRoutes().size() - 1),
         (thread, _) -> {
           for (int row = 0; row < edges.popularRoutes().size(); row++) {
-            sendSingle(edges.popularRoutes().get(row), popularTotals, row, thread);
+            sendSingle(edges.popularRoutes().get(row), popularTotals, row * width, thread);
           }
         });
     spare = new SoftReference<>(rowsByTile.clone());
@@ -147,18 +147,22 @@ public final class RowScatter {
   private void forgetValues() {
     hasValues = false;
     Arrays.fill(rowsByTile, null);
-    Arrays.fill(hubs, -1);
+    Arrays.fill(hubSends, false);
     Arrays.fill(popularTotals, merger.merger().identity());
   }
 
-  private long[] rowsOf(SourceBlock block) {
-    long[][] last = spare.get();
-    long[] rows = last == null ? null : last[block.tile()];
+  private long[] rowsOf(int tile, int slots) {
+    long[] rows = rowsByTile[tile];
     if (rows == null) {
-      rows = new long[block.slots() * width];
+      long[][] last = spare.get();
+      rows = last != null && last[tile] != null ? last[tile] : new long[rowAt(slots)];
+      rowsByTile[tile] = rows;
     }
-    rowsByTile[block.tile()] = rows;
     return rows;
+  }
+
+  private int rowAt(int slot) {
+    return FIRST_ROW + slot * width;
   }
 
   private static long sourceAt(int tile, int slot) {
@@ -170,35 +174,40 @@ public final class RowScatter {
     char[] parents = buffers.chars(lists.parents());
     int root = lists.sources();
     int slots = lists.parents().length();
-    Arrays.fill(rows, root * width, slots * width, merger.merger().identity());
+    Arrays.fill(rows, rowAt(root), rowAt(slots), merger.merger().identity());
     for (int i = 0; i < slots - 1; i++) {
       // The sources, and then the lists from the last.
       int slot = i < root ? i : slots - 1 - (i - root);
       if (parents[slot] != root) {
-        merger.merge(rows, parents[slot] * width, rows, slot * width);
+        merger.merge(rows, rowAt(parents[slot]), rows, rowAt(slot));
       }
     }
   }
 
   private void scatterSkewed(SourceBlock block, long[] rows, TaskThread thread) {
     for (int i = 0; i < block.hubSlots().length; i++) {
-      hubs[block.firstHub() + i] = sourceAt(block.tile(), block.hubSlots()[i]);
+      int hub = block.firstHub() + i;
+      synchronized (hubSends) {
+        long[] copies = rowsOf(edges.tiles() + hub / blockVertices, Math.min(edges.hubs(), blockVertices));
+        System.arraycopy(rows, rowAt(block.hubSlots()[i]), copies, rowAt(hub % blockVertices), width);
+        hubSends[hub] = true;
+      }
     }
     for (Mirror mirror : block.mirrors()) {
-      sendSingle(mirror.routes(), rows, mirror.slot(), thread);
+      sendSingle(mirror.routes(), rows, rowAt(mirror.slot()), thread);
     }
     for (GroupedRows popular : block.popularRows()) {
       Pieces pieces = read(popular, byThread[thread.index()].buffers);
       synchronized (popularTotals) {
-        mergePieces(pieces, rows, popularTotals, row -> block.firstPopular() + row);
+        byThread[thread.index()].mergePieces(pieces, rows, popularTotals, row -> block.firstPopular() + row);
       }
     }
   }
 
-  private void sendSingle(List<Route> along, long[] rows, int row, TaskThread thread) {
+  private void sendSingle(List<Route> along, long[] rows, int at, TaskThread thread) {
     for (Route route : along) {
       if (reachesSinks || !route.toSinks()) {
-        routes.send(identity, route, 0, 1, rows, row * width, thread);
+        routes.send(identity, route, 0, 1, rows, at, thread);
       }
     }
   }
@@ -211,19 +220,20 @@ public final class RowScatter {
         thread.checkAborted();
         int[] targets = each.targets().read(buffers);
         Pieces pieces = read(each.rows(), buffers);
+        
         synchronized (dense) {
-          mergePieces(pieces, rows, dense.pendingForAll(), row -> targets[row]);
+          
+          byThread[thread.index()].mergePieces(pieces, rows, dense.pendingForAll(), row -> targets[row]);
         }
       }
     }
   }
 
   /** Some {@link GroupedRows} that have been read, so that they can be merged under a lock. */
-  private record Pieces(char[] pieces, int[] ends, double[] weights) {
-    void forEach(PieceVisitor visitor) {
+  private record Pieces(char[] pieces, int[] ends, double @Nullable [] weights) {
+    void forEach(EdgeVisitor visitor) {
       for (int length = 1, edge = 0; length < ends.length; length++) {
-        for (int at = ends[length - 1]; at < ends[length]; at += 1 + length, edge += length) {
-          visitor.visit(pieces[at], pieces, at + 1, at + 1 + length, edge);
+        for (int at = ends[length - 1]; at < ends[length]; at += 1 + length) { for (int i = 1; i <= length; i++) { visitor.visit(pieces[at], pieces[at + i], weights == null ? 1 : weights[edge++]); }
         }
       }
     }
@@ -233,27 +243,14 @@ public final class RowScatter {
     return new Pieces(
         buffers.chars(rows.pieces()),
         rows.ends(),
-        weighted ? buffers.doubles(rows.weights()) : NO_WEIGHTS);
-  }
-
-  private void mergePieces(Pieces pieces, long[] rows, long[] totals, IntUnaryOperator totalOfRow) {
-    pieces.forEach(
-        (row, slots, from, to, edge) -> {
-          int at = totalOfRow.applyAsInt(row) * width;
-          if (!weighted) {
-            merger.mergeAll(totals, at, rows, slots, from, to);
-            return;
-          }
-          for (int i = from; i < to; i++) {
-            merger.mergeWeighted(
-                totals, at, rows, slots[i] * width, pieces.weights[edge + i - from]);
-          }
-        });
+        weighted ? buffers.doubles(rows.weights()) : null);
   }
 
   /** Where one thread sorts a target block's edges by window, and sums them. */
   private final class Workspace {
     final ReadBuffers buffers = new ReadBuffers();
+    private final RowBatch batch = new RowBatch(merger, weighted);
+    
     private final long[] totals = new long[width << windowBits];
 
     /**
@@ -285,51 +282,52 @@ public final class RowScatter {
       int[] tileStarts = block.tileStarts().read(new int[0]);
       char[] slots = block.slots().read(new char[0]);
       char[] targets = buffers.chars(block.targets());
-      double[] weights = weighted ? buffers.doubles(block.weights()) : NO_WEIGHTS;
-      for (int tile = 0; tile < rowsByTile.length; tile++) {
+      double[] weights = weighted ? buffers.doubles(block.weights()) : null;
+      for (int tile = 0; tile < edges.tiles(); tile++) {
         for (int edge = tileStarts[tile];
             rowsByTile[tile] != null && edge < tileStarts[tile + 1];
             edge++) {
-          add(sourceAt(tile, slots[edge]), targets[edge], weights, edge);
+          add(sourceAt(tile, slots[edge]), targets[edge], weights == null ? 1 : weights[edge]);
         }
       }
       for (TargetBlock.HubRows each : block.hubRows()) {
-        Pieces pieces = read(each.rows(), buffers);
-        int firstHub = each.hubBlock() * blockVertices;
-        pieces.forEach(
-            (row, hubSlots, from, to, edge) -> {
-              for (int i = from; i < to; i++) {
-                long source = hubs[firstHub + hubSlots[i]];
-                if (source >= 0) {
-                  add(source, each.firstKey() + row, pieces.weights, edge + i - from);
-                }
-              }
-            });
+        int tile = edges.tiles() + each.hubBlock();
+        read(each.rows(), buffers).forEach((row, slot, weight) -> {
+          if (hubSends[each.hubBlock() * blockVertices + slot]) {
+            add(sourceAt(tile, slot), each.firstKey() + row, weight);
+          }
+        });
       }
     }
 
-    private void add(long source, int key, double[] weights, int edge) {
+    private void add(long source, int key, double weight) {
       LongList window = windows.get(key >>> windowBits);
       window.add((source << Character.SIZE) | (key & ((1 << windowBits) - 1)));
       if (weighted) {
-        window.add(Double.doubleToRawLongBits(weights[edge]));
+        window.add(Double.doubleToRawLongBits(weight));
       }
     }
 
     private void sum(LongList window, int keys) {
       Arrays.fill(totals, 0, keys * width, merger.merger().identity());
-      for (int i = 0; i < window.size(); i++) {
+      long[] rows = totals;
+      for (int i = 0, tile = -1; i < window.size(); i++) {
         long edge = window.get(i);
-        long[] rows = Objects.requireNonNull(rowsByTile[(int) (edge >>> Integer.SIZE)]);
-        int start = (char) (edge >>> Character.SIZE) * width;
-        if (weighted) {
-          merger.mergeWeighted(
-              totals, (char) edge * width, rows, start, Double.longBitsToDouble(window.get(++i)));
-        } else {
-          merger.merge(totals, (char) edge * width, rows, start);
+        if (tile != edge >>> Integer.SIZE) {
+          batch.flush(totals, rows);
+          tile = (int) (edge >>> Integer.SIZE);
+          rows = Objects.requireNonNull(rowsByTile[tile]);
         }
+        double weight = weighted ? Double.longBitsToDouble(window.get(++i)) : 1;
+        batch.add(totals, (char) edge * width, rows, rowAt((char) (edge >>> Character.SIZE)), weight);
       }
+      batch.flush(totals, rows);
       window.clear();
+    }
+
+    void mergePieces(Pieces pieces, long[] rows, long[] into, IntUnaryOperator totalOfRow) {
+      pieces.forEach((row, slot, weight) -> batch.add(into, totalOfRow.applyAsInt(row) * width, rows, rowAt(slot), weight));
+      batch.flush(into, rows);
     }
   }
 }

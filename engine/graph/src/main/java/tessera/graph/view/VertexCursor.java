@@ -39,7 +39,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
         continue;
       }
       if (table.declaration() instanceof RowTable<?> rows) {
-        rowsByTable[table.index()] = new VertexRows<>(rows, run);
+        rowsByTable[table.index()] = new VertexRows<>(rows, vertices, run);
       } else {
         byTable[table.index()] = new VertexColumn(numbers, run);
       }

@@ -1,5 +1,6 @@
 package tessera.graph.view;
 
+import tessera.graph.exchange.RowScatter;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -10,11 +11,16 @@ import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.primitive.Merger;
 import tessera.core.table.primitive.RowFormat;
+import tessera.core.table.primitive.RowMerger;
 import tessera.graph.Graph;
+import tessera.graph.layout.Vertices;
 
 /** One partition of a table of rows on vertices, as a kernel uses it by vertex index. */
 final class VertexRows<A> {
+  private static final int WARMED_VERTICES = 512;
+
   private final RowTable<A> handle;
+  private final Vertices vertices;
   private final KernelRun run;
   private final NumberTable table;
   private final DensePartition dense;
@@ -25,7 +31,13 @@ final class VertexRows<A> {
   /** By element, in an exact sum: the summed magnitudes of the updates to own vertices. */
   private final long[] magnitudes;
 
-  VertexRows(RowTable<A> handle, KernelRun run) {
+  /** The rows of the sources before this vertex have been loaded. */
+  private int warmedTo;
+
+  long warmed;
+
+  VertexRows(RowTable<A> handle, Vertices vertices, KernelRun run) {
+    this.vertices = vertices;
     this.handle = handle;
     this.run = run;
     table = run.tables().numbers(handle);
@@ -38,7 +50,23 @@ final class VertexRows<A> {
 
   void get(int vertex, A into) {
     RowView.checkRow(handle, into);
+    if (vertex >= warmedTo) {
+      warmSources(vertex);
+    }
     format.fromBits(dense.frozen(), vertex * bits.length, into, 1);
+  }
+
+  /** A visit of only the sources leaves gaps, over which the processor does not fetch ahead. */
+  private void warmSources(int from) {
+    warmedTo = Math.min(vertices.count(), from + WARMED_VERTICES);
+    RowMerger rows = new RowMerger(merger, bits.length);
+    long seen = 0;
+    for (int first = from & -Long.SIZE; first < warmedTo; first += Long.SIZE) {
+      for (long rest = vertices.withEdges(first, from, warmedTo); rest != 0; rest &= rest - 1) {
+        seen += rows.warm(dense.frozen(), (first + Long.numberOfTrailingZeros(rest)) * bits.length);
+      }
+    }
+    warmed = seen;
   }
 
   void update(int vertex, A row) {
@@ -80,7 +108,7 @@ final class VertexRows<A> {
 
     void evaluate(Graph.Vertex source, long[] values, int slot) {
       visit(source);
-      int at = slot * bits.length;
+      int at = RowScatter.FIRST_ROW + slot * bits.length;
       if (weighted) {
         format.toUnweighted(row, values, at);
         for (int i = 0; i < carried.length; i++) {

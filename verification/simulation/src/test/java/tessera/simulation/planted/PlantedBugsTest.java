@@ -80,7 +80,7 @@ class PlantedBugsTest {
               "a read of the pending version",
               "core/table/log/HashedPartition",
               "return frozen.find(key) != LogIndex.ABSENT;",
-              "LongList all = new LongList(); updates.drain((e, n) -> Arrays.stream(e, 0, n * (1 + width)).forEach(all::add)); updates.mergeAll(all.toArray(), all.size() / (1 + width)); boolean pending = false; for (int i = 0; i < all.size(); i += 1 + width) pending |= all.get(i) == key; return frozen.find(key) != LogIndex.ABSENT || pending;",
+              "var all = new tessera.core.table.primitive.LongList(); updates.drain((e, n) -> Arrays.stream(e, 0, n * (1 + width)).forEach(all::add)); updates.mergeAll(all.toArray(), all.size() / (1 + width)); boolean pending = false; for (int i = 0; i < all.size(); i += 1 + width) pending |= all.get(i) == key; return frozen.find(key) != LogIndex.ABSENT || pending;",
               "ReadsSeeTheLastBarrier"),
           new PlantedBug(
               "a checkpoint recorded before the fsync",

@@ -37,14 +37,17 @@ final class Combiner {
   /** More than sending costs, since the updates to one key all meet at one owner. */
   static final int WORTH_OF_SENDING = 128;
 
-  /** Takes entries from the front of an array, which is then reused. */
+  /** Fewer are not worth another turn of all threads. */
+ private static final int MANY_LONGS = 64 << 10;
+
+/** Takes entries from the front of an array, which is then reused. */
   interface Sink {
     void accept(long[] entries, int count);
   }
 
   private final Merger merger;
-  private final int maxEntries;
-  private final Sink sink;
+  final int maxEntries;
+  private final Sink sink; private final int stride;
   private final UpdateMap map;
   private final @Nullable RangeCombiner range;
   private final CombiningCache cache;
@@ -61,7 +64,7 @@ final class Combiner {
 
   Combiner(Merger merger, int width, long maxBytes, Sink sink) {
     this.merger = merger;
-    this.sink = sink;
+    this.sink = sink; stride = 1 + width;
     maxEntries = LongMap.entriesWithin(maxBytes, width);
     map = UpdateMap.of(LongMap.Use.COMBINING, merger, width, maxBytes / 4);
     cache = new CombiningCache(merger, 1, width, CACHE_LONGS, maxEntries);
@@ -127,6 +130,17 @@ final class Combiner {
     map.drain(this::passOn);
     reviewedSize = cache.size();
     updatesSinceReview = 0;
+  }
+
+  /** If so, the worker's other threads probably hold the same. */
+  boolean holdsManyRepeatedKeys() {
+    return (long) size() * stride >= MANY_LONGS && updates >= size() + size() / 2;
+  }
+
+  /** Hands what the cache and the map hold to another sink. */
+  void drainTo(Sink other) {
+    cache.endRound(this::hold);
+    map.drain(other::accept);
   }
 
   /**

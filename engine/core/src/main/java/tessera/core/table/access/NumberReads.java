@@ -1,8 +1,12 @@
 package tessera.core.table.access;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import tessera.core.table.NumberTable;
+import tessera.core.table.SharedRows;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.LongCopies;
 import tessera.core.table.primitive.LongList;
@@ -18,6 +22,9 @@ public final class NumberReads implements TableAccess {
 
   /** A fetch that shows hardly any repeats in so many keys is not searched further. */
   private static final int TRIAL_KEYS = 2048;
+
+  /** Shorter rows cost little more to ask for again than to look up. */
+  private static final int MIN_SHARED_LONGS = 8;
 
   /** Takes the value of each wanted key, in any order. */
   @FunctionalInterface
@@ -184,24 +191,38 @@ public final class NumberReads implements TableAccess {
       part = new long[most];
       ownAnswer = new byte[most * table.answerBytesEach()];
     }
+    boolean shares =
+        table.width() >= MIN_SHARED_LONGS
+            && table.width() <= NumberTable.SLICE_LONGS
+            && pendingReads.rowsOf(table).isWorthSharing(keys, count);
     for (boolean own : new boolean[] {false, true}) {
       for (int from = 0, to; from < count; from = to) {
         int partition = partitions[batch.order[from]];
-        to = outbox.sorter().endOfOwner(partitions, batch.order, from, most);
-        if (own == (table.partitionIfOwned(partition) != null)) {
-          for (int i = from; i < to; i++) {
-            part[i - from] = keys[batch.order[i]];
-          }
-          if (own) {
-            table.readAll(part, to - from, ownAnswer);
-            batch.deliver(ownAnswer, from, to);
-          } else {
-            batch.ask(outbox.placement().ownerOf(partition), from, to);
-          }
+        to =
+            outbox
+                .sorter()
+                .endOfOwner(partitions, batch.order, from, shares && !own ? count : most);
+        if (own != (table.partitionIfOwned(partition) != null)) {
+          continue;
+        }
+        int owner = outbox.placement().ownerOf(partition);
+        if (own) {
+          table.readAll(batch.gather(keys, from, to), to - from, ownAnswer);
+          batch.deliver(ownAnswer, from, to);
+        } else if (shares) {
+          batch.share(owner, keys, from, to, most);
+        } else {
+          batch.ask(owner, batch.gather(keys, from, to), from, to);
         }
       }
     }
-    return () -> pendingReads.awaitUntil(() -> batch.unanswered == 0);
+    return batch::await;
+  }
+
+  private ByteBuffer question(long[] keys, int count) {
+    ByteBuffer question = PendingReads.about(table, count * Long.BYTES);
+    question.asLongBuffer().put(keys, 0, count);
+    return question;
   }
 
   /** Reads that are under way. */
@@ -211,6 +232,9 @@ public final class NumberReads implements TableAccess {
 
     private final Destination destination;
     private int unanswered;
+
+    /** Each waits for some shared rows, and delivers them. */
+    private final Queue<Runnable> shared = new ArrayDeque<>(0);
 
     Batch(int[] order, Destination destination) {
       this.order = order;
@@ -224,18 +248,57 @@ public final class NumberReads implements TableAccess {
       }
     }
 
-    void ask(int owner, int from, int to) {
+    long[] gather(long[] keys, int from, int to) {
+      for (int i = from; i < to; i++) {
+        part[i - from] = keys[order[i]];
+      }
+      return part;
+    }
+
+    void await() {
+      pendingReads.awaitUntil(() -> unanswered == 0);
+      for (; !shared.isEmpty(); shared.remove()) {
+        shared.element().run();
+      }
+    }
+
+    void share(int owner, long[] keys, int from, int to, int most) {
+      SharedRows.Places places = new SharedRows.Places();
+      for (int next = from; next < to; ) {
+        pendingReads.makeRoom();
+        next =
+            pendingReads
+                .rowsOf(table)
+                .add(
+                    i -> keys[order[i]],
+                    next,
+                    to,
+                    most,
+                    places,
+                    missing -> pendingReads.askAtOnce(owner, question(missing, missing.length)));
+      }
+      shared.add(
+          () -> {
+            for (int i = from; i < to; i++) {
+              CompletableFuture<byte[]> answer = places.answer(i - from);
+              destination.set(
+                  order[i],
+                  answer.isDone() ? answer.resultNow() : outbox.thread().await(answer),
+                  places.offset(i - from));
+            }
+          });
+    }
+
+    void ask(int owner, long[] keys, int from, int to) {
       if (table.width() > NumberTable.SLICE_LONGS) {
-        askInSlices(owner, from);
+        askInSlices(owner, keys[0], from);
         return;
       }
-      ByteBuffer question = PendingReads.about(table, (to - from) * Long.BYTES);
-      question.asLongBuffer().put(part, 0, to - from);
       unanswered++;
       pendingReads.ask(
           owner,
-          question,
-          (long) (to - from) * table.answerBytesEach(),
+          question(keys, to - from),
+          0,
           answer -> {
             deliver(answer.array(), from, to);
             unanswered--;
@@ -243,7 +306,7 @@ public final class NumberReads implements TableAccess {
     }
 
     /** So long a value is asked for by itself. Its slices are read in order. */
-    private void askInSlices(int owner, int place) {
+    private void askInSlices(int owner, long key, int place) {
       byte[] whole = new byte[table.answerBytesEach()];
       for (int element = 0; element < table.width(); element += NumberTable.SLICE_LONGS) {
         int start = element * Long.BYTES;
@@ -251,7 +314,7 @@ public final class NumberReads implements TableAccess {
         unanswered++;
         pendingReads.ask(
             owner,
-            PendingReads.about(table, Long.BYTES + Integer.BYTES).putLong(part[0]).putInt(element),
+            PendingReads.about(table, Long.BYTES + Integer.BYTES).putLong(key).putInt(element),
             length,
             answer -> {
               answer.get(whole, start, length);

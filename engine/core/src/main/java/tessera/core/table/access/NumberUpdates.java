@@ -173,6 +173,9 @@ public final class NumberUpdates implements TableAccess {
   public void endRound() {
     flushBatch();
     ownKeys.moveTo(null);
+    if (outbox.hasOtherThreadsAndWorkers() && combiner.holdsManyRepeatedKeys() && table.combined().size() < combiner.maxEntries) {
+      combiner.drainTo(table.combined()::add);
+    }
     combiner.endRound(outbox.senderHash());
     outgoingUpdates.send();
     removals.drain(outgoingRemovals::accept);
@@ -186,6 +189,11 @@ public final class NumberUpdates implements TableAccess {
     table.addMagnitude(magnitude);
     magnitude = 0;
     batches = 0;
+  }
+
+  void sendCombined(int stripe) {
+    table.combined().drain(stripe, outgoingUpdates::accept);
+    outgoingUpdates.send();
   }
 
   @Override

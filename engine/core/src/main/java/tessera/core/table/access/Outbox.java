@@ -44,6 +44,10 @@ final class Outbox {
     return placement;
   }
 
+  boolean hasOtherThreadsAndWorkers() {
+    return placement.workers() > 1 && placement.machines().get(worker).threads() > 1;
+  }
+
   /** A scrambled number that differs from one thread of the cluster to the next. */
   long senderHash() {
     return Partitioner.mix((long) worker << Integer.SIZE | slot);

@@ -7,8 +7,10 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.SharedReads;
+import tessera.core.table.SharedRows;
 
 /** One thread's remote reads, of which a bounded number are unanswered at once. */
 final class PendingReads {
@@ -32,12 +34,26 @@ final class PendingReads {
         .putInt(table.index());
   }
 
+  /** An answer that is expected to be large is shared with others who ask the same. */
   void ask(int worker, ByteBuffer question, long expectedBytes, Consumer<ByteBuffer> reader) {
-    while (unanswered.size() >= MAX_UNANSWERED) {
-      awaitOldest();
-    }
+    makeRoom();
     unanswered.add(
         new Asked(shared.ask(outbox.thread(), worker, question.array(), expectedBytes), reader));
+  }
+
+  void makeRoom() {
+    awaitUntil(() -> unanswered.size() < MAX_UNANSWERED);
+  }
+
+  /** After {@link #makeRoom}. It does not wait. */
+  CompletableFuture<byte[]> askAtOnce(int worker, ByteBuffer question) {
+    CompletableFuture<byte[]> answer = outbox.thread().ask(worker, question.array());
+    unanswered.add(new Asked(answer, _ -> {}));
+    return answer;
+  }
+
+  SharedRows rowsOf(NumberTable table) {
+    return shared.rowsOf(table);
   }
 
   byte[] askAndAwait(int worker, ByteBuffer question, long expectedBytes) {

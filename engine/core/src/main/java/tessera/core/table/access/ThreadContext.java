@@ -1,5 +1,7 @@
 package tessera.core.table.access;
 
+import tessera.core.table.NumberTable;
+import tessera.core.table.WorkerUpdates;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
@@ -92,9 +94,16 @@ public final class ThreadContext {
     reads.values().forEach(TableAccess::endRound);
   }
 
+  /** Sends one stripe of a table's {@link WorkerUpdates}. */
+  public void sendCombined(NumberTable table, int stripe, TaskThread thread) {
+    attach(thread);
+    numberUpdates(table.declaration()).sendCombined(stripe);
+  }
+
   public long bytes(int table) {
     TableAccess sending = updates.get(table);
     TableAccess reading = reads.get(table);
-    return (sending == null ? 0 : sending.bytes()) + (reading == null ? 0 : reading.bytes());
+    long shared = index == 0 && tables.all().get(table) instanceof NumberTable numbers ? numbers.sharedBytes() : 0;
+ return shared + (sending == null ? 0 : sending.bytes()) + (reading == null ? 0 : reading.bytes());
   }
 }

@@ -10,10 +10,6 @@ import java.util.function.ObjIntConsumer;
 final class RowMap implements UpdateMap {
   private static final int CHUNK_LONGS = 4 << 10;
   private static final int BATCH = 64;
-  private static final int LINE_LONGS = 8;
-
-  /** Beyond so much of a row, the processor fetches ahead by itself. */
-  private static final int MAX_WARMED_LONGS = 80;
 
   private final RowMerger merger;
   private final int stride;
@@ -61,16 +57,11 @@ final class RowMap implements UpdateMap {
   }
 
   private void warm(int count) {
-    int last = Math.min(stride, MAX_WARMED_LONGS) - 1;
+
     long seen = 0;
     for (int i = 0; i < count; i++) {
       int number = numbers[i] ^ (numbers[i] >> 31);
-      long[] chunk = chunkOf(number);
-      int at = placeOf(number);
-      for (int offset = last; offset > 0; offset -= LINE_LONGS) {
-        seen += chunk[at + offset];
-      }
-      seen += chunk[at];
+      seen += merger.warm(chunkOf(number), placeOf(number) + 1);
     }
     warmed = seen;
   }

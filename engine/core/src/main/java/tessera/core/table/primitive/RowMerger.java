@@ -9,6 +9,11 @@ public final class RowMerger {
   private static final boolean HAS_VECTOR_API =
       ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent();
 
+  private static final int LINE_LONGS = 8;
+
+  /** Beyond so much of a row, the processor fetches ahead by itself. */
+  private static final int MAX_WARMED_LONGS = 80;
+
   private final Merger merger;
   private final Merger.Kind kind;
   private final int width;
@@ -38,6 +43,19 @@ public final class RowMerger {
     return width;
   }
 
+  /**
+   * Loads a row's cache lines. A loop that does nothing else overlaps their misses. It must store
+   * the sum of the results, or the loads are optimised away.
+   */
+  public long warm(long[] rows, int at) {
+    int last = at + Math.min(width, MAX_WARMED_LONGS) - 1;
+    long seen = rows[at] + rows[last];
+    for (int line = at + LINE_LONGS; line < last; line += LINE_LONGS) {
+      seen += rows[line];
+    }
+    return seen;
+  }
+
   /** Merges the row that begins at {@code start} into the one that begins at {@code at}. */
   public void merge(long[] into, int at, long[] from, int start) {
     if (width == 1) {
@@ -47,41 +65,15 @@ public final class RowMerger {
     if (inVectors > 0) {
       RowLanes.add(kind, into, at, from, start, inVectors);
     }
-    merger.mergeInto(into, at + inVectors, from, start + inVectors, width - inVectors);
-  }
-
-  /** Merges several rows into one. Their numbers are a range of an array. */
-  public void mergeAll(long[] into, int at, long[] from, char[] rows, int first, int end) {
     int done = inVectors;
-    for (int i = first; done > 0 && i < end; i++) {
-      RowLanes.add(kind, into, at, from, rows[i] * width, done);
-    }
+    // Written out, since the compiler's unrolling pays only for longer rows.
     for (; kind == Merger.Kind.ADD && done + 4 <= width; done += 4) {
-      addFourColumns(into, at, from, rows, first, end, done);
+      into[at + done] += from[start + done];
+      into[at + done + 1] += from[start + done + 1];
+      into[at + done + 2] += from[start + done + 2];
+      into[at + done + 3] += from[start + done + 3];
     }
-    for (int i = first; done < width && i < end; i++) {
-      merger.mergeInto(into, at + done, from, rows[i] * width + done, width - done);
-    }
-  }
-
-  /** Keeps the sums in registers. */
-  private void addFourColumns(
-      long[] into, int at, long[] from, char[] rows, int first, int end, int column) {
-    long a = 0;
-    long b = 0;
-    long c = 0;
-    long d = 0;
-    for (int i = first; i < end; i++) {
-      int start = rows[i] * width + column;
-      a += from[start];
-      b += from[start + 1];
-      c += from[start + 2];
-      d += from[start + 3];
-    }
-    into[at + column] += a;
-    into[at + column + 1] += b;
-    into[at + column + 2] += c;
-    into[at + column + 3] += d;
+    merger.mergeInto(into, at + done, from, start + done, width - done);
   }
 
   /** Merges a row of {@link RowFormat#toUnweighted}, multiplied by a weight. */
