@@ -22,6 +22,21 @@ public interface Controller {
   }
 
   /**
+   * Runs rounds of a kernel until one leaves the aggregate at 0 or less, and returns how many ran.
+   * It does what a loop of {@link #round} would, but the workers go from one round to the next by
+   * themselves, which is several times faster for rounds that do little. They report about ten
+   * times a second, and only those rounds are shown or saved. The kernel may not write output.
+   *
+   * @param maxRounds at least 1
+   */
+  <A> long repeat(Kernel<A> kernel, A argument, LongAggregate active, long maxRounds);
+
+  /** Repeats a kernel that takes no argument. */
+  default long repeat(Kernel<Codec.Nothing> kernel, LongAggregate active, long maxRounds) {
+    return repeat(kernel, Codec.Nothing.NOTHING, active, maxRounds);
+  }
+
+  /**
    * A round for setting up or writing output, which is not numbered or shown as progress. To tables
    * and aggregates it is a round like any other.
    */

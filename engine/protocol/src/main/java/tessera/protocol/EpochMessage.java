@@ -100,8 +100,11 @@ public sealed interface EpochMessage {
    * A read of a remote partition, which follows the same path as messages.
    *
    * @param step the step of loading that is to answer it, or 0 for whichever step is running
+   * @param uncommanded how many rounds of the epoch the asker has begun without a command. It is
+   *     answered only by a worker that has come as far
    */
-  record RemoteRead(int from, int to, long step, long id, boolean ofSavedInput, byte[] request)
+  record RemoteRead(
+      int from, int to, long step, long uncommanded, long id, boolean ofSavedInput, byte[] request)
       implements EpochMessage {}
 
   /** The reply to a {@link RemoteRead}. */

@@ -1,6 +1,5 @@
 package org.example;
 
-import tessera.api.VectorTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,10 +15,10 @@ import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.api.VectorTable;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
-import tessera.graph.VertexVectors;
 
 /**
  * Haveliwala's topic-sensitive PageRank, written as an id and 16 ranks a line. {@code --topics} has
@@ -38,8 +37,10 @@ public final class TopicRank implements Job {
     static final Codec<Ranks> CODEC = Codec.ofRecord(Ranks.class);
 
     /** Turns what a page has received into its ranks. */
- void apply(long topicBits, double[] row) {
-   for (int topic = 0; topic < TOPICS; topic++) { row[topic] = (topicBits >>> topic & 1) * jumps[topic] + damping * row[topic]; }
+    void apply(long topicBits, double[] row) {
+      for (int topic = 0; topic < TOPICS; topic++) {
+        row[topic] = (topicBits >>> topic & 1) * jumps[topic] + damping * row[topic];
+      }
     }
   }
 
@@ -53,7 +54,8 @@ public final class TopicRank implements Job {
     Merge.OfLongs union = Merge.ofLongs(0, (one, other) -> one | other);
     LongTable listed = tables.longs("listed", links.ranges(), union, Lifetime.ROUND);
     LongTable topics = tables.longs("topics", links.vertices(), union);
-    VectorTable received = tables.vectors("received", links.vertices(), TOPICS, Merge.exactSum(1), Lifetime.ROUND);
+    VectorTable received =
+        tables.vectors("received", links.vertices(), TOPICS, Merge.exactSum(1), Lifetime.ROUND);
     List<LongAggregate> members =
         IntStream.range(0, TOPICS)
             .mapToObj(topic -> tables.longAggregate("members-" + topic, Merge.sum()))
@@ -92,13 +94,20 @@ public final class TopicRank implements Job {
             "spread",
             Ranks.CODEC,
             (partition, ranks) ->
-partition.of(links).sendAlong(received, (page, row) -> {
-  page.get(received, row);
-  ranks.apply(page.get(topics), row);
-  for (int topic = 0; topic < TOPICS; topic++) {
-    if (page.outDegree() == 0) { partition.update(dangling.get(topic), row[topic]); }
-    row[topic] /= page.outDegree();
-  } }));
+                partition
+                    .of(links)
+                    .sendAlong(
+                        received,
+                        (page, row) -> {
+                          page.get(received, row);
+                          ranks.apply(page.get(topics), row);
+                          for (int topic = 0; topic < TOPICS; topic++) {
+                            if (page.outDegree() == 0) {
+                              partition.update(dangling.get(topic), row[topic]);
+                            }
+                            row[topic] /= page.outDegree();
+                          }
+                        }));
     var write =
         tables.kernel(
             "write",
@@ -106,8 +115,11 @@ partition.of(links).sendAlong(received, (page, row) -> {
             (partition, ranks) -> {
               Graph.View own = partition.of(links);
               Output.Lines lines = partition.of(output);
-              double[] row = new double[TOPICS]; own.forEachVertex(
-                  page -> { page.get(received, row); ranks.apply(page.get(topics), row);
+              double[] row = new double[TOPICS];
+              own.forEachVertex(
+                  page -> {
+                    page.get(received, row);
+                    ranks.apply(page.get(topics), row);
                     own.ids().write(lines, page.id());
                     for (int topic = 0; topic < TOPICS; topic++) {
                       lines.add(row[topic]);

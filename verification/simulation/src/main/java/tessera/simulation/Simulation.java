@@ -82,6 +82,9 @@ public final class Simulation {
   /** In the billion seeds from this one, jobs are mostly loads, and faults aim at their steps. */
   public static final long FIRST_LOAD_SEED = 31_000_000_000L;
 
+  /** In the billion seeds from this one, workers repeat a kernel on rows, own values and state. */
+  public static final long FIRST_REPEATING_SEED = 41_000_000_000L;
+
   /** In the billion seeds from this one, jobs send messages and build graphs. */
   public static final long FIRST_BUILDING_SEED = 55_000_000_000L;
 
@@ -324,6 +327,9 @@ public final class Simulation {
     }
     if (firstSeedOfRange == FIRST_BUILDING_SEED || firstSeedOfRange == FIRST_LOST_BUILDING_SEED) {
       return ComparedWorkload.building(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_REPEATING_SEED) {
+      return ComparedWorkload.repeating(cluster, name);
     }
     if (firstSeedOfRange == FIRST_TEXT_ID_SEED) {
       return ComparedWorkload.withTextIds(cluster, name);

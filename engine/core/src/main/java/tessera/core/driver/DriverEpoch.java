@@ -100,7 +100,7 @@ public final class DriverEpoch {
   private final Environment environment;
   final LeaderProxy leader;
   final long number;
-  private final EpochPlan plan;
+  final EpochPlan plan;
   private final ListedFiles.KnownBlocks blocks;
   final Placement placement;
   final Declarations job;
@@ -250,7 +250,7 @@ public final class DriverEpoch {
   }
 
   /** Runs a round, with waiting outside requests if it is one of serving. */
-  RoundReport.Outcome runRound(RoundCommand command, long expectedRounds) {
+  RoundReport runRound(RoundCommand command, long expectedRounds) {
     List<Request.Call> calls = command.kernel() == RoundCommand.SERVE ? takeCalls() : List.of();
     long startNanos = leader.scope.nowNanos();
     Dispatch dispatch = new Dispatch(job, placement, calls);
@@ -271,17 +271,19 @@ public final class DriverEpoch {
     output.ifPresent(directory -> recordChecksums(directory, command, report));
     report.advice().stream().filter(shownAdvice::add).forEach(leader::note);
     List<Reply> replies = dispatch.replies(report);
+    RoundCommand last = command.after(report.earlier().size());
     long nanos = leader.scope.nowNanos() - startNanos;
     boolean wroteRows =
         job.heldLines().anyMatch(count -> report.outcome().longs()[count.index()] > 0);
     latest =
         new Results(
-            EventFields.ofRound(job, command, expectedRounds, nanos, step, report),
+            EventFields.ofRound(
+                job, last, expectedRounds, nanos / (1 + report.earlier().size()), step, report),
             replies,
             latest.hasRows || wroteRows,
-            expectedRounds > 0 && command.round() == expectedRounds && output.isPresent(),
+            expectedRounds > 0 && last.round() == expectedRounds && output.isPresent(),
             expectedRounds);
-    return report.outcome();
+    return report;
   }
 
   /** Before the round is recorded, since a later epoch may commit its parts without running it. */

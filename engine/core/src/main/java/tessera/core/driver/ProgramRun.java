@@ -35,6 +35,7 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.step.Aborted;
 import tessera.internal.Schema;
 import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -98,6 +99,73 @@ final class ProgramRun implements Controller {
   @Override
   public <A> void round(Kernel<A> kernel, A argument) {
     step(kernel.name(), kernel.index(), kernel.argument().encode(argument), true);
+  }
+
+  @Override
+  public <A> long repeat(Kernel<A> kernel, A argument, LongAggregate active, long maxRounds) {
+    checkThread();
+    if (maxRounds < 1) {
+      throw new IllegalArgumentException("repeat needs at least 1 round, not " + maxRounds);
+    }
+    byte[] encoded = kernel.argument().encode(argument);
+    long before = round;
+    try {
+      SmallValues.check("the argument of", kernel.name(), encoded.length);
+      repeat(
+          kernel,
+          encoded,
+          active,
+          new RoundCommand.Repeat(
+              active.index(), round + Math.min(maxRounds, Long.MAX_VALUE - round)));
+    } catch (IOException | RuntimeException | Error e) {
+      throw fail(e);
+    }
+    return round - before;
+  }
+
+  /**
+   * Where a series ends depends on the clock, so the history has one entry for all rounds so far.
+   */
+  private void repeat(
+      Kernel<?> kernel, byte[] argument, LongAggregate active, RoundCommand.Repeat repeat)
+      throws IOException {
+    int before = history.size();
+    long first = round + 1;
+    long fingerprint =
+        Partitioner.mix(Partitioner.mix(fingerprint(kernel.index(), argument)) + repeat.lastRound())
+            + active.index();
+    if (history.isReplaying()) {
+      if (!(history.replay() instanceof Ran ran) || ran.fingerprint() != fingerprint) {
+        throw diverged(
+            "repeated " + kernel.name() + " in another way, or in place of something else,");
+      }
+      round = first + ran.repeats();
+      observe(ran);
+    }
+    while (round < first || (round < repeat.lastRound() && get(active) > 0)) {
+      round++;
+      built.beforeRound();
+      RoundReport report =
+          epoch.runRound(
+              command(kernel.index(), argument, true, Optional.of(untilCheckpoint(repeat))),
+              expectedRounds);
+      unsent.clear();
+      round += report.earlier().size();
+      Ran ran = new Ran(fingerprint, report.outcome(), "", Map.of(), round - first);
+      history.truncate(before);
+      history.add(ran);
+      observe(ran);
+      epoch.reached(round, true, history.takeDelta());
+    }
+  }
+
+  /** A series must end where {@code --checkpoint-every} asks for a checkpoint. */
+  private RoundCommand.Repeat untilCheckpoint(RoundCommand.Repeat repeat) {
+    int every = epoch.plan.spec().checkpointEvery();
+    return every == JobSpec.NEVER || every == JobSpec.AUTOMATIC
+        ? repeat
+        : new RoundCommand.Repeat(
+            repeat.aggregate(), Math.min(repeat.lastRound(), Math.ceilDiv(round, every) * every));
   }
 
   @Override
@@ -278,15 +346,16 @@ final class ProgramRun implements Controller {
     long fingerprint = fingerprint(kernel, argument);
     if (!history.isReplaying()) {
       built.beforeRound();
-      RoundCommand command = command(kernel, argument, numbered);
-      RoundReport.Outcome outcome = epoch.runRound(command, expectedRounds);
+      RoundCommand command = command(kernel, argument, numbered, Optional.empty());
+      RoundReport.Outcome outcome = epoch.runRound(command, expectedRounds).outcome();
       unsent.clear();
       Ran ran =
           new Ran(
               fingerprint,
               outcome,
               outcome.parts().length == 0 ? "" : command.partSuffix(),
-              toBuild.isEmpty() ? Map.of() : built.build(toBuild.get()));
+              toBuild.isEmpty() ? Map.of() : built.build(toBuild.get()),
+              0);
       history.add(ran);
       observe(ran);
       epoch.reached(round, numbered, history.takeDelta());
@@ -305,12 +374,21 @@ final class ProgramRun implements Controller {
     return fingerprint;
   }
 
-  private RoundCommand command(int kernel, byte[] argument, boolean numbered) {
+  private RoundCommand command(
+      int kernel, byte[] argument, boolean numbered, Optional<RoundCommand.Repeat> repeat) {
     String prefix = epoch.output.map(OutputDirectory::staging).orElse("") + "/" + PART;
     // No other round or attempt has this suffix.
     String suffix = "-" + Long.toHexString(epoch.number) + "-" + ++commands;
     return new RoundCommand(
-        round, numbered, kernel, argument, unsent, prefix, suffix, products.writingRounds());
+        round,
+        numbered,
+        kernel,
+        argument,
+        unsent,
+        prefix,
+        suffix,
+        products.writingRounds(),
+        repeat);
   }
 
   private void observe(Ran ran) {

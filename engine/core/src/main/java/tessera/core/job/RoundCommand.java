@@ -2,6 +2,7 @@ package tessera.core.job;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The command that starts a round on every worker.
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param partPrefix the location that a staged output file is named by, with the part's number in
  *     five or more digits and then {@code partSuffix} after it
  * @param writingRound how many of the program's rounds before this one wrote output files
+ * @param repeat present if the workers may go on to further rounds by themselves
  */
 public record RoundCommand(
     long round,
@@ -22,7 +24,33 @@ public record RoundCommand(
     Map<Integer, byte[]> shared,
     String partPrefix,
     String partSuffix,
-    int writingRound) {
+    int writingRound,
+    Optional<Repeat> repeat) {
+  /** Rounds go on while the aggregate of longs with this index is positive, up to the last. */
+  public record Repeat(int aggregate, long lastRound) {}
+
+  /** For a single round. */
+  public RoundCommand(
+      long round,
+      boolean numbered,
+      int kernel,
+      byte[] argument,
+      Map<Integer, byte[]> shared,
+      String partPrefix,
+      String partSuffix,
+      int writingRound) {
+    this(
+        round,
+        numbered,
+        kernel,
+        argument,
+        shared,
+        partPrefix,
+        partSuffix,
+        writingRound,
+        Optional.empty());
+  }
+
   /**
    * In place of a kernel: each service handles the {@link CallList} that a worker alone is told.
    */
@@ -34,8 +62,21 @@ public record RoundCommand(
   }
 
   public RoundCommand withoutShared() {
+    return after(0);
+  }
+
+  /** The same, so many rounds later, for workers that have the shared values. */
+  public RoundCommand after(int rounds) {
     return new RoundCommand(
-        round, numbered, kernel, argument, Map.of(), partPrefix, partSuffix, writingRound);
+        round + rounds,
+        numbered,
+        kernel,
+        argument,
+        Map.of(),
+        partPrefix,
+        partSuffix,
+        writingRound,
+        repeat);
   }
 
   /** Formats a number for the name of an output file. */

@@ -13,6 +13,7 @@ import java.util.Map;
  * @param updated the aggregates of numbers that had an update: the long ones by index, and the
  *     double ones counting on from those
  * @param advice on calls that would make the job faster, for the driver to show once
+ * @param earlier the magnitudes of each earlier round that the workers ran on the same command
  */
 public record RoundReport(
     Outcome outcome,
@@ -20,7 +21,8 @@ public record RoundReport(
     Map<Integer, byte[]> replies,
     long[] magnitudes,
     int[] updated,
-    List<String> advice) {
+    List<String> advice,
+    List<long[]> earlier) {
   /**
    * The part that the program can observe, which is recorded.
    *

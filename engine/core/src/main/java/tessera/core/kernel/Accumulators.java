@@ -1,5 +1,6 @@
 package tessera.core.kernel;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -43,6 +44,10 @@ final class Accumulators {
   final Map<Integer, byte[]> replies = new HashMap<>();
 
   private final Map<Integer, Integer> checksumsByPart = new TreeMap<>();
+
+  /** See {@link RoundReport#earlier}. */
+  final List<long[]> earlier = new ArrayList<>(0);
+
   private final TreeSet<String> advice = new TreeSet<>();
   private final Map<Integer, String> keptParts = new HashMap<>();
 
@@ -165,6 +170,14 @@ final class Accumulators {
     keptParts.putAll(outcome.keptParts());
     replies.putAll(report.replies());
     advice.addAll(report.advice());
+    for (int round = 0; round < report.earlier().size(); round++) {
+      if (round == earlier.size()) {
+        earlier.add(new long[magnitudeCount]);
+      }
+      long[] sums = earlier.get(round);
+      long[] more = report.earlier().get(round);
+      Arrays.setAll(sums, i -> Merger.addMagnitudes(sums[i], more[i]));
+    }
   }
 
   private void addNumbers(long[] moreLongs, long[] moreDoubles, long[] moreMagnitudes) {
@@ -177,6 +190,14 @@ final class Accumulators {
     for (int i = 0; i < magnitudeCount; i++) {
       addMagnitude(i, moreMagnitudes[i]);
     }
+  }
+
+  long longAt(int aggregate) {
+    return longs[aggregate];
+  }
+
+  long[] magnitudes() {
+    return Arrays.copyOf(magnitudes, magnitudeCount);
   }
 
   RoundReport report() {
@@ -197,9 +218,10 @@ final class Accumulators {
             keptParts),
         checksumsByPart.values().stream().mapToInt(Integer::intValue).toArray(),
         repliesThatFit(),
-        Arrays.copyOf(magnitudes, magnitudeCount),
+        magnitudes(),
         updatedIndexes().toArray(),
-        List.copyOf(advice));
+        List.copyOf(advice),
+        earlier);
   }
 
   private IntStream updatedIndexes() {

@@ -20,6 +20,7 @@ import tessera.api.Shared;
 import tessera.api.State;
 import tessera.api.Table;
 import tessera.api.VectorTable;
+import tessera.core.job.RoundCommand;
 import tessera.core.kernel.view.DoubleView;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.kernel.view.LongView;
@@ -36,7 +37,7 @@ import tessera.core.kernel.view.VectorView;
  */
 record KernelPartition(
     RoundRunner runner,
-    long round,
+    RoundCommand command,
     KernelRun run,
     Accumulators accumulators,
     Function<Output, Output.Lines> lines,
@@ -46,6 +47,11 @@ record KernelPartition(
   @Override
   public int index() {
     return run.partition();
+  }
+
+  @Override
+  public long round() {
+    return command.round();
   }
 
   @Override
@@ -123,6 +129,10 @@ record KernelPartition(
   @Override
   public Output.Lines of(Output output) {
     run.checkRunning();
+    if (command.repeat().isPresent()) {
+      throw run.misuse(
+          "a kernel that repeat runs cannot write output; write it in a pass afterwards");
+    }
     return lines.apply(output);
   }
 

@@ -26,15 +26,20 @@ public final class RoundResults {
 
   /** Throws {@link ArithmeticException} if the round took an exact sum past its bound. */
   public static void check(Declarations job, RoundReport report) {
+    report.earlier().forEach(each -> check(job, each));
+    check(job, report.magnitudes());
+  }
+
+  private static void check(Declarations job, long[] magnitudes) {
     List<DoubleAggregate> aggregates = job.allDoubleAggregates();
     for (DoubleAggregate aggregate : aggregates) {
-      mergerOf(aggregate).check(report.magnitudes()[aggregate.index()]);
+      mergerOf(aggregate).check(magnitudes[aggregate.index()]);
     }
     int next = aggregates.size();
     for (Table table : job.allTables()) {
       long greatest = 0;
       for (int left = OwnedTable.magnitudesOf(table); left > 0; left--) {
-        greatest = Math.max(greatest, report.magnitudes()[next++]);
+        greatest = Math.max(greatest, magnitudes[next++]);
       }
       if (greatest > 0) {
         RowFormat.of(table).orElseThrow().merger().check(greatest);

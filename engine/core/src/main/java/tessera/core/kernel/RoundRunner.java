@@ -173,8 +173,12 @@ public final class RoundRunner {
    */
   public Step round(byte[] common, byte[] own) {
 
-    rounds.incrementAndGet();
+    countRound();
     return new RoundStep(this, common, own);
+  }
+
+  void countRound() {
+    rounds.incrementAndGet();
   }
 
   /**

@@ -1,12 +1,11 @@
 package tessera.core.kernel;
 
-import tessera.core.table.NumberTable;
-import tessera.core.table.WorkerUpdates;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,6 +13,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.Kernel;
@@ -33,8 +33,10 @@ import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.Fragments;
+import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.ShuffleMessages;
+import tessera.core.table.WorkerUpdates;
 import tessera.core.table.access.ThreadContext;
 import tessera.protocol.Activity;
 import tessera.protocol.Failure;
@@ -68,9 +70,26 @@ final class RoundStep implements Step {
 
   private volatile String phase = "starting";
 
+  private final @Nullable RepeatVote vote;
+  private @Nullable Step next;
+
   RoundStep(RoundRunner runner, byte[] common, byte[] own) {
+    RoundCommand first = Wire.decode(RoundCommand.class, common);
+    this(
+        runner,
+        first,
+        own,
+        first
+            .repeat()
+            .map(repeat -> new RepeatVote(runner.job, repeat, first.round()))
+            .orElse(null));
+  }
+
+  private RoundStep(
+      RoundRunner runner, RoundCommand command, byte[] own, @Nullable RepeatVote vote) {
     this.runner = runner;
-    command = Wire.decode(RoundCommand.class, common);
+    this.command = command;
+    this.vote = vote;
     receipts =
         runner.parts.receipts().begin(command).filter(_ -> runner.job.declaredOutput().isPresent());
     busy = new AtomicIntegerArray(runner.threadContexts.size());
@@ -87,6 +106,9 @@ final class RoundStep implements Step {
   public void run(TaskThreads threads) throws IOException {
     try {
       command.shared().forEach(runner::setShared);
+      if (vote != null) {
+        vote.begin(threads);
+      }
       boolean serving = command.kernel() == RoundCommand.SERVE;
       int[] partitions =
           serving ? calls.keySet().stream().mapToInt(index -> index).toArray() : runner.partitions;
@@ -100,13 +122,22 @@ final class RoundStep implements Step {
           (thread, index) -> runner.threadContexts.get(index).endRound(thread));
       runner.tables.sharedReads().clear();
       phase = "sending updates";
- for (OwnedTable<?> table : runner.tables.all()) {
-   if (table instanceof NumberTable numbers && numbers.endKernels()) {
-     threads.forEach(WorkerUpdates.STRIPES, (thread, stripe) -> runner.threadContexts.get(thread.index()).sendCombined(numbers, stripe, thread));
-   }
- }
+      for (OwnedTable<?> table : runner.tables.all()) {
+        if (table instanceof NumberTable numbers && numbers.endKernels()) {
+          threads.forEach(
+              WorkerUpdates.STRIPES,
+              (thread, stripe) ->
+                  runner.threadContexts.get(thread.index()).sendCombined(numbers, stripe, thread));
+        }
+      }
       for (PreparedExchange exchange : runner.exchanges) {
         exchange.send(threads);
+      }
+      if (vote != null) {
+        threads.forEach(
+            1,
+            (thread, _) ->
+                vote.send(thread, runner.placement.workers(), accumulatorsByThread.values()));
       }
     } catch (RuntimeException e) {
       throw blame("", e);
@@ -168,8 +199,7 @@ final class RoundStep implements Step {
       thread.at(command.label() + ", partition " + index);
       MainLines lines = new MainLines(runner, run, files);
       Object[] views = new Object[runner.tables.all().size() + runner.inputs.size()];
-      body.accept(
-          new KernelPartition(runner, command.round(), run, accumulators, lines::of, views));
+      body.accept(new KernelPartition(runner, command, run, accumulators, lines::of, views));
       lines.finish(accumulators);
       run.checkHandedOver();
       context.endKernel();
@@ -220,6 +250,7 @@ final class RoundStep implements Step {
         case UPDATES, REMOVALS, PUTS, ELEMENTS ->
             addressee(runner.tables.all(), message).receive(kind, message);
         case PREPARED -> exchangeFor(message).receive(message);
+        case VOTE -> Objects.requireNonNull(vote).receive(message);
         case FRAGMENT -> fragments.receive(message).ifPresent(this::receive);
       }
     } catch (RuntimeException e) {
@@ -250,10 +281,27 @@ final class RoundStep implements Step {
       committedParts.forEach(total::addPart);
       total.replies.putAll(replies);
       runner.tables.all().forEach(total::addTable);
+      if (vote != null && vote.goesOn()) {
+        next = new RoundStep(runner, command.after(1), new byte[0], vote.next(total.magnitudes()));
+        runner.countRound();
+        return new byte[0];
+      } else if (vote != null) {
+        total.earlier.addAll(vote.earlierMagnitudes());
+      }
       return Wire.encode(RoundReport.class, total.report());
     } catch (RuntimeException e) {
       throw blame("", e);
     }
+  }
+
+  @Override
+  public boolean mayHaveNext() {
+    return vote != null;
+  }
+
+  @Override
+  public Optional<Step> next() {
+    return Optional.ofNullable(next);
   }
 
   private void commit(int partition, TaskThread thread) {

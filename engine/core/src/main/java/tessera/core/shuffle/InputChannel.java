@@ -42,6 +42,10 @@ final class InputChannel {
   /** Batches from workers that got the command before this one did. Their windows bound them. */
   private final List<Arrival> early = new ArrayList<>();
 
+  /** Receives batches of a series' next step, whose senders have finished this one first. */
+  private final List<Runnable> overtaking = new ArrayList<>();
+
+  private boolean mayBeOvertaken;
   private final List<Arrival> deferred = new ArrayList<>();
   private int deferredBytes;
 
@@ -77,12 +81,16 @@ final class InputChannel {
    * future completes once the hop is complete.
    */
   void open(
-      long number, ObjIntConsumer<Payload> stepHandler, CompletableFuture<Completed> stepWhole) {
+      long number,
+      boolean mayHaveNext,
+      ObjIntConsumer<Payload> stepHandler,
+      CompletableFuture<Completed> stepWhole) {
     if (!advanceTo(number)) {
       context.scope().fail(new Violation("step " + number + " was ordered in step " + step));
       return;
     }
     handler = stepHandler;
+    mayBeOvertaken = mayHaveNext;
     completed = stepWhole;
     early.forEach(arrival -> dispatch(stepHandler, arrival));
     early.clear();
@@ -98,6 +106,10 @@ final class InputChannel {
   }
 
   void received(int source, EpochMessage.Batch header, Payload batch) {
+    if (mayBeOvertaken && header.step() == step + 1) {
+      overtaking.add(() -> received(source, header, batch));
+      return;
+    }
     arrived[source]++;
     boolean last = header.isLast();
     if (!advanceTo(header.step()) || (last && header.total() != arrived[source])) {
@@ -176,7 +188,11 @@ final class InputChannel {
       bytes = 0;
       active = false;
       step++;
+      mayBeOvertaken = false;
       completed.complete(total);
+      List<Runnable> waiting = List.copyOf(overtaking);
+      overtaking.clear();
+      waiting.forEach(Runnable::run);
     }
   }
 }

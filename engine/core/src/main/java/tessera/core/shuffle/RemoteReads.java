@@ -37,6 +37,9 @@ public final class RemoteReads {
   private long loadingStep;
   private final List<RemoteRead> early = new ArrayList<>();
 
+  /** On the event loop; see {@link RemoteRead#uncommanded}. */
+  private long uncommanded;
+
   /** The answerer is called on tasks. */
   public RemoteReads(EpochContext context, Function<RemoteRead, byte[]> answerer) {
     this.answerer = answerer;
@@ -52,6 +55,17 @@ public final class RemoteReads {
       context.scope().post(() -> enter(loads ? step : 0));
     }
     wasLoading = loads;
+  }
+
+  /** From the step's task, when it has committed a round and goes on to the next by itself. */
+  public void beginUncommanded() {
+    context
+        .scope()
+        .post(
+            () -> {
+              uncommanded++;
+              enter(0);
+            });
   }
 
   private void enter(long step) {
@@ -81,7 +95,9 @@ public final class RemoteReads {
   private void send(
       int worker, boolean ofSavedInput, byte[] request, CompletableFuture<byte[]> answer) {
     open.put(++nextId, answer);
-    received(new RemoteRead(context.self(), worker, loadingStep, nextId, ofSavedInput, request));
+    received(
+        new RemoteRead(
+            context.self(), worker, loadingStep, uncommanded, nextId, ofSavedInput, request));
   }
 
   /** The bytes of the requests and replies that came for this worker since the last call. */
@@ -94,7 +110,7 @@ public final class RemoteReads {
       context.streams().send(nextHopTo(read.to()), read);
       return;
     }
-    if (read.step() > loadingStep) {
+    if (read.step() > loadingStep || read.uncommanded() > uncommanded) {
       early.add(read);
       return;
     }

@@ -37,15 +37,20 @@ public final class Shuffle {
     planned.neighbours().filter(other -> other > context.self()).forEach(context.streams()::warm);
   }
 
-  /** From a task: makes ready for a step to send, and starts handing it what arrives. */
-  public StepShuffle begin(EpochMessage.Command command, Step step) {
+  /**
+   * From a task: makes ready for a step to send, and starts handing it what arrives.
+   *
+   * @param uncommanded how many steps of this epoch, up to this one, have had no command of their
+   *     own
+   */
+  public StepShuffle begin(EpochMessage.Command command, long uncommanded, Step step) {
     boolean mayTakeShortcuts = command.columns() < context.plan().columns();
     planned.takeShortcuts(mayTakeShortcuts ? openShortcuts() : new BitSet());
     return new StepShuffle(
         context,
         channelsOfWidth(command.columns()),
         threads,
-        command.step(),
+        command.step() + uncommanded,
         step,
         mayTakeShortcuts);
   }

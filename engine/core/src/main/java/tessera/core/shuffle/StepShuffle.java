@@ -131,10 +131,10 @@ public final class StepShuffle {
   }
 
   private void openInputChannels() {
-    channels.inputs[Grid.TO_RELAY].open(number, this::unpack, relayed);
-    channels.inputs[Grid.TO_OWNER].open(number, this::unpack, merged);
+    channels.inputs[Grid.TO_RELAY].open(number, step.mayHaveNext(), this::unpack, relayed);
+    channels.inputs[Grid.TO_OWNER].open(number, step.mayHaveNext(), this::unpack, merged);
     if (mayTakeShortcuts) {
-      channels.inputs[Grid.SHORTCUT].open(number, this::unpack, byShortcuts);
+      channels.inputs[Grid.SHORTCUT].open(number, step.mayHaveNext(), this::unpack, byShortcuts);
     }
   }
 

@@ -52,6 +52,19 @@ public interface Step {
    */
   byte[] finish(TaskThreads threads) throws IOException;
 
+  /** Whether there may be a {@link #next}. The same on every worker. */
+  default boolean mayHaveNext() {
+    return false;
+  }
+
+  /**
+   * After {@link #finish}: a step that every worker goes on to at once, without a command. Only the
+   * last of such a series is reported.
+   */
+  default Optional<Step> next() {
+    return Optional.empty();
+  }
+
   /**
    * Answers another worker's {@link TaskThread#ask} in the same step of loading. Called on several
    * threads at once, even before {@link #run}.

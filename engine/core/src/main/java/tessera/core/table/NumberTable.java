@@ -1,9 +1,9 @@
 package tessera.core.table;
 
-import java.util.Objects;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -31,9 +31,8 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   private final Merger merger;
   private final int width;
 
- /** Made on first use. */
- private volatile @Nullable WorkerUpdates combined;
-
+  /** Made on first use. */
+  private volatile @Nullable WorkerUpdates combined;
 
   private final AtomicReference<long[]> spareBatch = new AtomicReference<>(NONE);
 
@@ -62,7 +61,8 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   }
 
   public synchronized WorkerUpdates combined() {
-    WorkerUpdates made = Objects.requireNonNullElseGet(combined, () -> new WorkerUpdates(merger, width));
+    WorkerUpdates made =
+        Objects.requireNonNullElseGet(combined, () -> new WorkerUpdates(merger, width));
     combined = made;
     return made;
   }

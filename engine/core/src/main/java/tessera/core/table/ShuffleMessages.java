@@ -21,6 +21,8 @@ public final class ShuffleMessages {
     /** Part of a message that one huge value made too long; see {@link Fragments}. */
     FRAGMENT,
     PUTS,
+    /** Whether workers that repeat a kernel go on. In place of a table it has an aggregate. */
+    VOTE,
     /** Updates to single elements of vectors. */
     ELEMENTS;
 

@@ -1,15 +1,16 @@
 package tessera.core.table;
 
 import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
-import java.util.function.ObjIntConsumer;
 import tessera.core.table.primitive.PairMap;
 import tessera.core.table.primitive.UpdateMap;
+
 /**
- * Updates to one table that a worker's threads have each combined, combined once more, so that a key
- * which all of them update leaves the worker once. The keys are divided among <em>stripes</em>, which
- * threads fill and then send side by side.
+ * Updates to one table that a worker's threads have each combined, combined once more, so that a
+ * key which all of them update leaves the worker once. The keys are divided among <em>stripes</em>,
+ * which threads fill and then send side by side.
  */
 public final class WorkerUpdates {
   public static final int STRIPES = 8;

@@ -1,6 +1,5 @@
 package tessera.core.kernel;
 
-import tessera.core.stage.Work;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,6 +29,7 @@ import tessera.core.kernel.output.PartFactory;
 import tessera.core.kernel.output.Receipts;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.spi.Environment;
+import tessera.core.stage.Work;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
@@ -57,7 +57,8 @@ final class FakeWorkers {
   Placement placement;
   int questions;
   int longestQuestion;
-  int longestAnswer; long answeredBytes;
+  int longestAnswer;
+  long answeredBytes;
 
   String partSuffix = ".txt";
   int writingRound;
@@ -247,7 +248,8 @@ final class FakeWorkers {
       longestQuestion = Math.max(longestQuestion, question.length);
       byte[] answer = shares.get(worker).answer(question);
       longestAnswer = Math.max(longestAnswer, answer.length);
-      answeredBytes += answer.length; return CompletableFuture.completedFuture(answer);
+      answeredBytes += answer.length;
+      return CompletableFuture.completedFuture(answer);
     }
 
     @Override

@@ -280,21 +280,27 @@ class ManyWritesTest {
     var roomy = new FakeWorkers(2, 4L << 30, this::declare);
     int keys = 45_000;
     for (int round = 1; round <= 2; round++) {
-      roomy.round(p -> {
-        for (int i = 0; i < 3 * keys; i++) {
-          long key = Partitioner.mix(i / 3);
-          p.of(doubles).update(key, i % 3 * (i / 3 % 2 - 0.5));
-          p.of(rows).update(key, new double[] {1, -1, 0, 0, i % 3});
-        }
-      });
-      assertThat(roomy.messages.stream().mapToLong(each -> each.length).sum()).isLessThan(2L * keys * (16 + 48 + 1));
+      roomy.round(
+          p -> {
+            for (int i = 0; i < 3 * keys; i++) {
+              long key = Partitioner.mix(i / 3);
+              p.of(doubles).update(key, i % 3 * (i / 3 % 2 - 0.5));
+              p.of(rows).update(key, new double[] {1, -1, 0, 0, i % 3});
+            }
+          });
+      assertThat(roomy.messages.stream().mapToLong(each -> each.length).sum())
+          .isLessThan(2L * keys * (16 + 48 + 1));
     }
     long[] seen = {0};
-    roomy.round(p -> p.of(rows).forEach((key, row) -> {
-      seen[0]++;
-      assertThat(row).isEqualTo(new double[] {36, -36, 0, 0, 36});
-      assertThat(Math.abs(p.of(doubles).get(key))).isEqualTo(18);
-    }));
+    roomy.round(
+        p ->
+            p.of(rows)
+                .forEach(
+                    (key, row) -> {
+                      seen[0]++;
+                      assertThat(row).isEqualTo(new double[] {36, -36, 0, 0, 36});
+                      assertThat(Math.abs(p.of(doubles).get(key))).isEqualTo(18);
+                    }));
     assertThat(seen[0]).isEqualTo(keys);
   }
 }

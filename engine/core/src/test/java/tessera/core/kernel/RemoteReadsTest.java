@@ -135,14 +135,16 @@ class RemoteReadsTest {
     for (int round = 0; round < 3; round++) {
       int number = round;
       workers.answeredBytes = 0;
-      workers.round(p -> {
-        long[] keys = new Random(p.index()).longs(1500, 0, 1000).toArray();
-        double[] found = p.of(rows).pull(keys, new double[100 * keys.length]).await();
-        for (int i = 0; number > 0 && i < keys.length; i++) {
-          assertThat(found[100 * i + 99]).isEqualTo((double) (keys[i] + number - 1));
-        }
-        LongStream.range(0, 1000).forEach(key -> p.of(rows).update(key, filledWith((double) key + number)));
-      });
+      workers.round(
+          p -> {
+            long[] keys = new Random(p.index()).longs(1500, 0, 1000).toArray();
+            double[] found = p.of(rows).pull(keys, new double[100 * keys.length]).await();
+            for (int i = 0; number > 0 && i < keys.length; i++) {
+              assertThat(found[100 * i + 99]).isEqualTo((double) (keys[i] + number - 1));
+            }
+            LongStream.range(0, 1000)
+                .forEach(key -> p.of(rows).update(key, filledWith((double) key + number)));
+          });
       assertThat(workers.answeredBytes).isLessThanOrEqualTo((WORKERS - 1) * 1000 * 801);
     }
   }

@@ -1,12 +1,16 @@
 package tessera.graph.exchange;
 
 import tessera.core.table.primitive.RowMerger;
-/** Merges of rows from one array into another, made a batch at a time so that their cache misses overlap. */
+
+/**
+ * Merges of rows from one array into another, made a batch at a time so that their cache misses
+ * overlap.
+ */
 final class RowBatch {
   private static final int SIZE = 256;
-  
-/** The lines of one longer row miss together anyway, and warming them only adds a pass. */
- private static final int MAX_WARMED_LONGS = 8;
+
+  /** The lines of one longer row miss together anyway, and warming them only adds a pass. */
+  private static final int MAX_WARMED_LONGS = 8;
 
   private final RowMerger merger;
   private final boolean weighted;
@@ -34,7 +38,9 @@ final class RowBatch {
   }
 
   void flush(long[] into, long[] from) {
-    if (merger.width() <= MAX_WARMED_LONGS) { warmed = warm(from, sources) + warm(into, targets); }
+    if (merger.width() <= MAX_WARMED_LONGS) {
+      warmed = warm(from, sources) + warm(into, targets);
+    }
     for (int i = 0; i < count; i++) {
       if (weighted) {
         merger.mergeWeighted(into, targets[i], from, sources[i], weights[i]);

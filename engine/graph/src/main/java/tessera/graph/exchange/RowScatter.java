@@ -37,10 +37,10 @@ public final class RowScatter {
   /** The totals of a window stay in a core's own cache. */
   private static final int WINDOW_LONGS = 32 << 10;
 
-  
-  
-  
-  /** Where the sources' rows begin in their array. In a large one, that is the start of a cache line. */
+  /**
+   * Where the sources' rows begin in their array. In a large one, that is the start of a cache
+   * line.
+   */
   public static final int FIRST_ROW = 6;
 
   private interface EdgeVisitor {
@@ -58,7 +58,10 @@ public final class RowScatter {
   private final int windowBits;
   private final Workspace[] byThread;
 
-  /** By tile: the rows that this round has computed, by slot. Then copies of those of the hubs, by their blocks. */
+  /**
+   * By tile: the rows that this round has computed, by slot. Then copies of those of the hubs, by
+   * their blocks.
+   */
   private final long[] @Nullable [] rowsByTile;
 
   /** The last round's arrays. A pass that needs their room gets it. */
@@ -86,7 +89,8 @@ public final class RowScatter {
     windowBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(WINDOW_LONGS / width));
     byThread = new Workspace[routes.threads];
     Arrays.setAll(byThread, _ -> new Workspace());
-    rowsByTile = new long[edges.tiles() + Math.ceilDiv(edges.hubs(), blockVertices)][]; hubSends = new boolean[edges.hubs()];
+    rowsByTile = new long[edges.tiles() + Math.ceilDiv(edges.hubs(), blockVertices)][];
+    hubSends = new boolean[edges.hubs()];
     popularTotals = new long[edges.popularRoutes().size() * width];
     forgetValues();
   }
@@ -188,8 +192,10 @@ public final class RowScatter {
     for (int i = 0; i < block.hubSlots().length; i++) {
       int hub = block.firstHub() + i;
       synchronized (hubSends) {
-        long[] copies = rowsOf(edges.tiles() + hub / blockVertices, Math.min(edges.hubs(), blockVertices));
-        System.arraycopy(rows, rowAt(block.hubSlots()[i]), copies, rowAt(hub % blockVertices), width);
+        long[] copies =
+            rowsOf(edges.tiles() + hub / blockVertices, Math.min(edges.hubs(), blockVertices));
+        System.arraycopy(
+            rows, rowAt(block.hubSlots()[i]), copies, rowAt(hub % blockVertices), width);
         hubSends[hub] = true;
       }
     }
@@ -199,7 +205,8 @@ public final class RowScatter {
     for (GroupedRows popular : block.popularRows()) {
       Pieces pieces = read(popular, byThread[thread.index()].buffers);
       synchronized (popularTotals) {
-        byThread[thread.index()].mergePieces(pieces, rows, popularTotals, row -> block.firstPopular() + row);
+        byThread[thread.index()].mergePieces(
+            pieces, rows, popularTotals, row -> block.firstPopular() + row);
       }
     }
   }
@@ -220,10 +227,10 @@ public final class RowScatter {
         thread.checkAborted();
         int[] targets = each.targets().read(buffers);
         Pieces pieces = read(each.rows(), buffers);
-        
+
         synchronized (dense) {
-          
-          byThread[thread.index()].mergePieces(pieces, rows, dense.pendingForAll(), row -> targets[row]);
+          byThread[thread.index()].mergePieces(
+              pieces, rows, dense.pendingForAll(), row -> targets[row]);
         }
       }
     }
@@ -233,7 +240,10 @@ public final class RowScatter {
   private record Pieces(char[] pieces, int[] ends, double @Nullable [] weights) {
     void forEach(EdgeVisitor visitor) {
       for (int length = 1, edge = 0; length < ends.length; length++) {
-        for (int at = ends[length - 1]; at < ends[length]; at += 1 + length) { for (int i = 1; i <= length; i++) { visitor.visit(pieces[at], pieces[at + i], weights == null ? 1 : weights[edge++]); }
+        for (int at = ends[length - 1]; at < ends[length]; at += 1 + length) {
+          for (int i = 1; i <= length; i++) {
+            visitor.visit(pieces[at], pieces[at + i], weights == null ? 1 : weights[edge++]);
+          }
         }
       }
     }
@@ -250,7 +260,7 @@ public final class RowScatter {
   private final class Workspace {
     final ReadBuffers buffers = new ReadBuffers();
     private final RowBatch batch = new RowBatch(merger, weighted);
-    
+
     private final long[] totals = new long[width << windowBits];
 
     /**
@@ -292,11 +302,13 @@ public final class RowScatter {
       }
       for (TargetBlock.HubRows each : block.hubRows()) {
         int tile = edges.tiles() + each.hubBlock();
-        read(each.rows(), buffers).forEach((row, slot, weight) -> {
-          if (hubSends[each.hubBlock() * blockVertices + slot]) {
-            add(sourceAt(tile, slot), each.firstKey() + row, weight);
-          }
-        });
+        read(each.rows(), buffers)
+            .forEach(
+                (row, slot, weight) -> {
+                  if (hubSends[each.hubBlock() * blockVertices + slot]) {
+                    add(sourceAt(tile, slot), each.firstKey() + row, weight);
+                  }
+                });
       }
     }
 
@@ -319,14 +331,17 @@ public final class RowScatter {
           rows = Objects.requireNonNull(rowsByTile[tile]);
         }
         double weight = weighted ? Double.longBitsToDouble(window.get(++i)) : 1;
-        batch.add(totals, (char) edge * width, rows, rowAt((char) (edge >>> Character.SIZE)), weight);
+        batch.add(
+            totals, (char) edge * width, rows, rowAt((char) (edge >>> Character.SIZE)), weight);
       }
       batch.flush(totals, rows);
       window.clear();
     }
 
     void mergePieces(Pieces pieces, long[] rows, long[] into, IntUnaryOperator totalOfRow) {
-      pieces.forEach((row, slot, weight) -> batch.add(into, totalOfRow.applyAsInt(row) * width, rows, rowAt(slot), weight));
+      pieces.forEach(
+          (row, slot, weight) ->
+              batch.add(into, totalOfRow.applyAsInt(row) * width, rows, rowAt(slot), weight));
       batch.flush(into, rows);
     }
   }

@@ -1,6 +1,5 @@
 package tessera.graph.view;
 
-import tessera.graph.exchange.RowScatter;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -13,6 +12,7 @@ import tessera.core.table.primitive.Merger;
 import tessera.core.table.primitive.RowFormat;
 import tessera.core.table.primitive.RowMerger;
 import tessera.graph.Graph;
+import tessera.graph.exchange.RowScatter;
 import tessera.graph.layout.Vertices;
 
 /** One partition of a table of rows on vertices, as a kernel uses it by vertex index. */

@@ -39,6 +39,12 @@ public final class ComparedWorkload extends Batch {
         cluster, name, Integer.MAX_VALUE - index, BuildingJobs.ALL.get(index));
   }
 
+  public static ComparedWorkload repeating(Cluster cluster, String name) {
+    int index = cluster.world().random().below(RepeatingJob.ALL.size());
+    return new ComparedWorkload(
+        cluster, name, Integer.MIN_VALUE + index, RepeatingJob.ALL.get(index));
+  }
+
   private ComparedWorkload(Cluster cluster, String name, int number, SingleJobRun job) {
     super(cluster, name, job.job(), job.options(), Workload.anyPartitions(cluster));
     this.number = number;

@@ -29,12 +29,15 @@ public final class History {
    * A round that ran. The fingerprint covers all that its kernels were told.
    *
    * @param built the input that was built after it, if any, by index
+   * @param repeats how many more rounds of a {@code repeat} it stands for. The outcome is the last
+   *     one's
    */
   public record Ran(
       long fingerprint,
       RoundReport.Outcome outcome,
       String partSuffix,
-      @Since(9) Map<Integer, InputTable.Loaded> built)
+      @Since(9) Map<Integer, InputTable.Loaded> built,
+      @Since(9) long repeats)
       implements Entry {}
 
   /** The state at the start of a loop iteration. It replaces the entries of earlier iterations. */

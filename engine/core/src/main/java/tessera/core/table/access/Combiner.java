@@ -38,16 +38,17 @@ final class Combiner {
   static final int WORTH_OF_SENDING = 128;
 
   /** Fewer are not worth another turn of all threads. */
- private static final int MANY_LONGS = 64 << 10;
+  private static final int MANY_LONGS = 64 << 10;
 
-/** Takes entries from the front of an array, which is then reused. */
+  /** Takes entries from the front of an array, which is then reused. */
   interface Sink {
     void accept(long[] entries, int count);
   }
 
   private final Merger merger;
   final int maxEntries;
-  private final Sink sink; private final int stride;
+  private final Sink sink;
+  private final int stride;
   private final UpdateMap map;
   private final @Nullable RangeCombiner range;
   private final CombiningCache cache;
@@ -64,7 +65,8 @@ final class Combiner {
 
   Combiner(Merger merger, int width, long maxBytes, Sink sink) {
     this.merger = merger;
-    this.sink = sink; stride = 1 + width;
+    this.sink = sink;
+    stride = 1 + width;
     maxEntries = LongMap.entriesWithin(maxBytes, width);
     map = UpdateMap.of(LongMap.Use.COMBINING, merger, width, maxBytes / 4);
     cache = new CombiningCache(merger, 1, width, CACHE_LONGS, maxEntries);
@@ -134,7 +136,7 @@ final class Combiner {
 
   /** If so, the worker's other threads probably hold the same. */
   boolean holdsManyRepeatedKeys() {
-    return (long) size() * stride >= MANY_LONGS && updates >= size() + size() / 2;
+    return ((long) size() + map.waiting()) * stride >= MANY_LONGS && updates >= size() + size() / 2;
   }
 
   /** Hands what the cache and the map hold to another sink. */

@@ -173,7 +173,9 @@ public final class NumberUpdates implements TableAccess {
   public void endRound() {
     flushBatch();
     ownKeys.moveTo(null);
-    if (outbox.hasOtherThreadsAndWorkers() && combiner.holdsManyRepeatedKeys() && table.combined().size() < combiner.maxEntries) {
+    if (outbox.hasOtherThreadsAndWorkers()
+        && combiner.holdsManyRepeatedKeys()
+        && table.combined().size() < combiner.maxEntries) {
       combiner.drainTo(table.combined()::add);
     }
     combiner.endRound(outbox.senderHash());

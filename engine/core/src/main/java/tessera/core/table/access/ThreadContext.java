@@ -1,14 +1,14 @@
 package tessera.core.table.access;
 
-import tessera.core.table.NumberTable;
-import tessera.core.table.WorkerUpdates;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import tessera.api.ObjectTable;
 import tessera.api.Table;
 import tessera.core.step.TaskThread;
+import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
+import tessera.core.table.WorkerUpdates;
 import tessera.protocol.Placement;
 
 /** What one thread keeps for the kernels that it runs: updates being combined, and cached reads. */
@@ -103,7 +103,12 @@ public final class ThreadContext {
   public long bytes(int table) {
     TableAccess sending = updates.get(table);
     TableAccess reading = reads.get(table);
-    long shared = index == 0 && tables.all().get(table) instanceof NumberTable numbers ? numbers.sharedBytes() : 0;
- return shared + (sending == null ? 0 : sending.bytes()) + (reading == null ? 0 : reading.bytes());
+    long shared =
+        index == 0 && tables.all().get(table) instanceof NumberTable numbers
+            ? numbers.sharedBytes()
+            : 0;
+    return shared
+        + (sending == null ? 0 : sending.bytes())
+        + (reading == null ? 0 : reading.bytes());
   }
 }

@@ -19,7 +19,7 @@ public final class LongMap {
   public enum Use {
     COMBINING(0x9e3779b97f4a7c15L),
     SHARING(0x8ebc6af09c88c6e3L),
-PENDING(0xe7037ed1a0b428dbL),
+    PENDING(0xe7037ed1a0b428dbL),
     PUTTING(0xd6e8feb86659fd93L),
     CACHING(0xa0761d6478bd642fL);
 

@@ -97,6 +97,9 @@ public final class WorkerEpoch {
   private final MoveParticipant moves;
   private long lastStepNanos;
 
+  /** How many steps have followed another without a command. */
+  private long uncommanded;
+
   /** For how long rounds have kept this worker busy since it was last measured. */
   private long busyMicros;
 
@@ -245,7 +248,7 @@ public final class WorkerEpoch {
     report(new Report(0, outline, 0, 0, context.self(), 0, 0), Outline::combine);
   }
 
-  /** One step, such as a round: send, wait for every message, finish, and report. */
+  /** Runs the step that a command names, and any that follow from it, and reports. */
   private void runStep(EpochMessage.Command command) throws IOException {
     checkpoints.yieldToCheckpoint(lastStepNanos);
     Scheduler clock = environment.scheduler();
@@ -257,7 +260,57 @@ public final class WorkerEpoch {
     Step step = tables.stepFor(command);
     reads.begin(command.step(), command.kind().isLoad());
 
-    StepShuffle stepShuffle = shuffle.begin(command, step);
+    Costs costs = new Costs();
+    byte[] result = run(command, step, general, costs);
+    int steps = 1;
+    for (; step.next().isPresent(); steps++) {
+      step = step.next().get();
+      uncommanded++;
+      reads.beginUncommanded();
+      result = run(command, step, general, costs);
+    }
+    long micros = (clock.nowNanos() - startNanos) / 1000;
+    lastStepNanos = 1000 * micros / steps;
+    long computeMicros = micros - costs.exchangeMicros;
+    if (command.kind().isRound()) {
+      busyMicros += Math.max(0, computeMicros + costs.extraWorkMicros);
+    }
+    timings.add(
+        new Message.Timing(
+            stepNumber,
+            computeMicros,
+            costs.exchangeMicros,
+            costs.bytesReceived + costs.readBytes));
+    if (timings.size() > TIMINGS_KEPT) {
+      timings.remove();
+    }
+    // A series is reported by its means.
+    Report own =
+        new Report(
+            stepNumber,
+            result,
+            costs.bytesSent / steps,
+            costs.readBytes / steps,
+            context.self(),
+            computeMicros / steps,
+            costs.exchangeMicros / steps);
+    report(own, step::combine);
+  }
+
+  /** What the steps of one command have taken. */
+  private static final class Costs {
+    long bytesSent;
+    long bytesReceived;
+    long readBytes;
+    long exchangeMicros;
+    long extraWorkMicros;
+  }
+
+  /** One step, such as a round: send, wait for every message, and finish. */
+  private byte[] run(EpochMessage.Command command, Step step, Activity general, Costs costs)
+      throws IOException {
+    Scheduler clock = environment.scheduler();
+    StepShuffle stepShuffle = shuffle.begin(command, uncommanded, step);
     activity = () -> stepShuffle.activity(general);
 
     step.run(stepShuffle.threads);
@@ -266,16 +319,17 @@ public final class WorkerEpoch {
     long sentNanos = clock.nowNanos();
 
     activity = stepShuffle::receivingActivity;
-    long bytesReceived = 0;
+    costs.bytesSent += bytesSent;
     // A round that was expected to be quiet first asks if it was.
     if (command.kind() == EpochMessage.StepKind.QUIET_ROUND && !vote.vote(bytesSent > 0)) {
       stepShuffle.closeUnused();
     } else {
-      bytesReceived = stepShuffle.complete();
+      costs.bytesReceived += stepShuffle.complete();
     }
-    long readBytes = reads.takeBytesReceived();
+    costs.readBytes += reads.takeBytesReceived();
     // Waiting for others' answers is not computing: it must not make this worker a straggler.
-    long exchangeMicros = (clock.nowNanos() - sentNanos + stepShuffle.threads.waitedNanos()) / 1000;
+    costs.exchangeMicros +=
+        (clock.nowNanos() - sentNanos + stepShuffle.threads.waitedNanos()) / 1000;
 
     activity = () -> stepShuffle.activity(general);
     byte[] result = step.finish(stepShuffle.threads);
@@ -283,27 +337,8 @@ public final class WorkerEpoch {
     if (tables.diskFailure().isPresent()) {
       throw tables.diskFailure().get();
     }
-    lastStepNanos = clock.nowNanos() - startNanos;
-    long computeMicros = lastStepNanos / 1000 - exchangeMicros;
-    if (command.kind().isRound()) {
-      busyMicros += Math.max(0, computeMicros + stepShuffle.extraWorkNanos() / 1000);
-    }
-
-    timings.add(
-        new Message.Timing(stepNumber, computeMicros, exchangeMicros, bytesReceived + readBytes));
-    if (timings.size() > TIMINGS_KEPT) {
-      timings.remove();
-    }
-    Report own =
-        new Report(
-            stepNumber,
-            result,
-            bytesSent,
-            readBytes,
-            context.self(),
-            computeMicros,
-            exchangeMicros);
-    report(own, step::combine);
+    costs.extraWorkMicros += stepShuffle.extraWorkNanos() / 1000;
+    return result;
   }
 
   private void reportBusyTime() {
