@@ -36,29 +36,21 @@ final class SortKey {
     longs = word + 1;
   }
 
-  /** The keys of some messages. */
-  MessageBatches of(MessageBatches source) {
-    return new MessageBatches() {
-      private final long[] keys = new long[source.messages().length];
+  /** Unpacks runs as keys, of which at least so many leading bits are right. */
+RunPacking.Unpacker unpacker(int bits) {
+return (in, start, keys) -> {
+int count = RunPacking.count(in, start);
+Arrays.fill(keys, 0, count * longs, 0);
+int at = RunPacking.firstColumn(start);
+for (Field field : fields) {
+var column = new RunPacking.Values(in, at, count);
+if (field.mask != 0 && Long.SIZE * (field.word + 1) - field.place - Long.bitCount(field.mask) < bits) { encode(column, field, keys, count); }
+at = column.end;
+}
+return at;
+}; }
 
-      @Override
-      public int next() {
-        int length = source.next() / fields.length * longs;
-        Arrays.fill(keys, 0, length, 0);
-        for (int column = 0; column < fields.length; column++) {
-          encode(source.messages(), column, keys, length);
-        }
-        return length;
-      }
-
-      @Override
-      public long[] messages() {
-        return keys;
-      }
-    };
-  }
-
-  /** The messages of the keys in an array, and then of those in some batches. */
+/** The messages of the keys in an array, and then of those in some batches. */
   MessageBatches messagesOf(long[] first, MessageBatches rest) {
     return new MessageBatches() {
       private final long[] messages = new long[RunPacking.maxLongs(fields.length)];
@@ -88,14 +80,10 @@ final class SortKey {
     };
   }
 
-  private void encode(long[] messages, int column, long[] keys, int length) {
-    Field field = fields[column];
-    for (int to = field.word, from = column; to < length; to += longs, from += fields.length) {
-      keys[to] |= ((messages[from] - field.least) >>> field.shift) << field.place;
-    }
-  }
+  private void encode(RunPacking.Values column, Field field, long[] keys, int count) {
+for (int i = 0; i < count; i++) { keys[i * longs + field.word] |= ((column.get(i) - field.least) >>> field.shift) << field.place; } }
 
-  private void decode(long[] keys, int start, int column, long[] messages, int length) {
+private void decode(long[] keys, int start, int column, long[] messages, int length) {
     Field field = fields[column];
     for (int to = column, from = start + field.word;
         to < length;

@@ -8,9 +8,9 @@ import tessera.api.Mailbox;
  */
 public final class SortedMessages implements AutoCloseable {
   /** The first digit leaves about so many longs together, which sort within a core's own cache. */
-  private static final int BUCKET_LONGS = 1 << 11;
+  private static final int BUCKET_LONGS = 1 << 13;
 
-  private static final int MAX_BUCKETS = 1 << 10;
+  private static final int MAX_BUCKETS = 1 << 9;
 
   private final int stride;
   private final Runnable checkAborted;
@@ -28,7 +28,7 @@ public final class SortedMessages implements AutoCloseable {
       if (unsorted.size() * key.longs <= room) {
         sortInMemory(unsorted);
       } else {
-        sortInRuns(key.of(unsorted.read()), new long[room]);
+        sortInRuns(keysOf(unsorted), new long[room]);
       }
     } catch (RuntimeException | Error e) {
       runs.close();
@@ -41,41 +41,19 @@ public final class SortedMessages implements AutoCloseable {
     inMemory = new long[(int) unsorted.size() * key.longs];
     int buckets = Integer.highestOneBit(Math.clamp(inMemory.length / BUCKET_LONGS, 2, MAX_BUCKETS));
     int shift = Long.SIZE - Integer.numberOfTrailingZeros(buckets);
-    int[] starts = new int[buckets + 1];
-    MessageBatches keys = key.of(unsorted.read());
-    for (int longs; (longs = keys.next()) > 0; checkAborted.run()) {
-      count(keys.messages(), longs, shift, starts);
-    }
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      starts[bucket + 1] += starts[bucket];
-    }
-    int[] next = starts.clone();
-    keys = key.of(unsorted.read());
-    for (int longs; (longs = keys.next()) > 0; checkAborted.run()) {
-      scatter(keys.messages(), longs, shift, next);
-    }
-    MessageSort sort = new MessageSort(key.longs);
-    for (int bucket = 0; bucket < buckets; bucket++) {
-      checkAborted.run();
-      sort.sort(inMemory, starts[bucket], starts[bucket + 1]);
-    }
-  }
+    int[] next = new int[buckets];
+MessageSort sort = new MessageSort(key.longs);
+MessageBatches keys = unsorted.read(key.unpacker(Long.SIZE - shift), key.longs);
+for (int longs; (longs = keys.next()) > 0; checkAborted.run()) { sort.count(keys.messages(), 0, longs, shift, buckets - 1, next); }
+for (int bucket = buckets - 1, end = inMemory.length; bucket >= 0; bucket--) { end -= next[bucket]; next[bucket] = end; }
+keys = keysOf(unsorted);
+for (int longs; (longs = keys.next()) > 0; checkAborted.run()) { sort.scatter(keys.messages(), 0, longs, 0, shift, buckets - 1, next, inMemory); }
+for (int bucket = 0, start = 0; bucket < buckets; start = next[bucket++]) { checkAborted.run(); sort.sort(inMemory, start, next[bucket]); }
+}
 
-  private void count(long[] keys, int longs, int shift, int[] lengths) {
-    for (int at = 0; at < longs; at += key.longs) {
-      lengths[1 + (int) (keys[at] >>> shift)] += key.longs;
-    }
-  }
+private MessageBatches keysOf(Spool spool) { return spool.read(key.unpacker(Integer.MAX_VALUE), key.longs); }
 
-  private void scatter(long[] keys, int longs, int shift, int[] next) {
-    for (int at = 0; at < longs; at += key.longs) {
-      int bucket = (int) (keys[at] >>> shift);
-      MessageSort.copy(keys, at, inMemory, next[bucket], key.longs);
-      next[bucket] += key.longs;
-    }
-  }
-
-  private void sortInRuns(MessageBatches keys, long[] buffer) {
+private void sortInRuns(MessageBatches keys, long[] buffer) {
     MessageSort sort = new MessageSort(key.longs);
     for (int longs = keys.next(); longs > 0; ) {
       int length = 0;

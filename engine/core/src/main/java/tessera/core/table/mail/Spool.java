@@ -98,7 +98,10 @@ final class Spool {
   }
 
   /** Reads it a run at a time. */
-  MessageBatches read() {
+  MessageBatches read() { return read(RunPacking.unpacker(stride), stride); }
+
+/** The same in another form, in which a message takes so many longs. */
+MessageBatches read(RunPacking.Unpacker unpacker, int longsEach) {
     return new MessageBatches() {
       private final long[] messages =
           new long[(int) Math.min(size * stride, RunPacking.maxLongs(stride))];
@@ -122,8 +125,8 @@ final class Spool {
           at = 0;
           end = block.length();
         }
-        int longs = RunPacking.count(bytes, at) * stride;
-        at = RunPacking.unpack(bytes, at, stride, messages, 0);
+        int longs = RunPacking.count(bytes, at) * longsEach;
+        at = unpacker.unpack(bytes, at, messages);
         return longs;
       }
 

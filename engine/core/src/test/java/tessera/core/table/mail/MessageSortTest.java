@@ -47,7 +47,7 @@ class MessageSortTest {
       byte[] run = new byte[RunPacking.maxBytes(longs, stride)];
       int end = RunPacking.pack(messages, 0, longs, stride, run, 0);
       long[] unpacked = new long[longs];
-      assertThat(RunPacking.unpack(run, 0, stride, unpacked, 0)).isEqualTo(end);
+      assertThat(RunPacking.unpacker(stride).unpack(run, 0, unpacked)).isEqualTo(end);
       assertThat(unpacked).isEqualTo(Arrays.copyOf(messages, longs));
       assertThatThrownBy(
               () -> RunPacking.checkedEnd(run, 0, end - 1, stride, new ColumnBounds(stride)))
