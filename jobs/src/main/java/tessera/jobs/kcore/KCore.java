@@ -65,14 +65,11 @@ public final class KCore implements Job {
         tables.kernel(
             "survey",
             partition -> {
-              LongTable.View left = partition.of(degrees);
-              left.forEach(
-                  (_, degree) -> {
-                    partition.update(least, degree);
-                    partition.update(edges, isLeft(degree) ? degree : 0);
-                  });
-            });
-    BiFunction<Partition, Long, LongTable.Visitor> peeler =
+              long lowest = PEELED; long sum = 0;
+for (long degree : partition.of(degrees).ownValues()) { lowest = Math.min(lowest, degree); sum += isLeft(degree) ? degree : 0; }
+partition.update(least, lowest); partition.update(edges, sum);
+});
+BiFunction<Partition, Long, LongTable.Visitor> peeler =
         (partition, k) ->
             (vertex, degree) -> {
               if (degree <= k) {
@@ -87,7 +84,8 @@ public final class KCore implements Job {
         tables.kernel(
             "peel-any",
             Codec.LONG,
-            (partition, k) -> partition.of(degrees).forEach(peeler.apply(partition, k)));
+            (partition, k) -> { long[] own = partition.of(degrees).ownValues();
+for (int index = 0; index < own.length; index++) { if (own[index] <= k) { peeler.apply(partition, k).visit(partition.of(rest).idAt(index), own[index]); } } });
     var peelMore =
         tables.kernel(
             "peel-more",
@@ -119,7 +117,7 @@ public final class KCore implements Job {
   }
 
   private static boolean isLeft(long degree) {
-    return degree < PEELED;
+    return degree < PEELED / 2;
   }
 
   private static void addWithoutLoops(Graph.Vertex vertex, BuiltGraph.Builder to) {

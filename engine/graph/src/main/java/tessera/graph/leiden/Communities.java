@@ -31,7 +31,7 @@ import tessera.graph.Graph;
  */
 public final class Communities {
   /** What to declare the graph with. */
-  public static final Graph.Reservation MEMORY = new Graph.Reservation(48, 0, 128);
+  public static final Graph.Reservation MEMORY = new Graph.Reservation(32, 0, 128);
 
   /** Vertices stop moving when a sweep adds less than this to the modularity. */
   private static final double MIN_SWEEP_GAIN = 1e-4;
@@ -92,7 +92,7 @@ public final class Communities {
   private final Level first;
   private final Level later;
   private final LastLevels last;
-  private final LongTable labels;
+  
   private final Aggregate<ExactTotal> weight;
   private final Kernel<Codec.Nothing> weigh;
   private final Kernel<Codec.Nothing> findSmallest;
@@ -106,7 +106,6 @@ public final class Communities {
     first = new Level(tables, graph, hierarchy);
     later = new Level(tables, hierarchy.coarse().graph(), hierarchy);
     last = new LastLevels(tables, hierarchy, later);
-    labels = tables.longs(name + "-community-labels", graph.vertices(), Merge.max());
     weight = tables.aggregate(name + "_weight", ExactTotal.CODEC, ExactTotal::merge);
     weigh = tables.kernel(name + "-weigh", this::weigh);
     findSmallest = tables.kernel(name + "-find-smallest", this::findSmallest);
@@ -124,12 +123,13 @@ public final class Communities {
 
   /** After {@link #run}: for each vertex, the smallest id in its community. */
   public LongTable labels() {
-    return labels;
+    return hierarchy.tops();
   }
 
   /** Finds the communities of the graph as it is now. */
   public Result run(Controller controller) {
-    double scale = graph.input().weighted() ? scale(controller) : 1;
+    controller.pass(weigh);
+double scale = graph.input().weighted() ? scale(controller) : 1;
     Result result = new Result(0, 0);
     for (int iteration = 0; iteration < settings.iterations; iteration++) {
       Optional<Result> better = iterate(controller, scale, iteration);
@@ -145,7 +145,6 @@ public final class Communities {
 
   /** The power of two that weights are multiplied by before they are rounded. */
   private double scale(Controller controller) {
-    controller.pass(weigh);
     double total = controller.get(weight).orElseThrow().value();
     if (total >= Double.MAX_VALUE) {
       throw new BadInputException(
@@ -223,7 +222,8 @@ public final class Communities {
   }
 
   private void weigh(Partition partition) {
-    ExactTotal total = new ExactTotal();
+    partition.clear(labels());
+ExactTotal total = new ExactTotal();
     partition
         .of(graph)
         .forEachVertex(vertex -> total.add(Math.min(vertex.outWeight(), Double.MAX_VALUE)));
@@ -232,21 +232,20 @@ public final class Communities {
 
   private void findSmallest(Partition partition) {
     long signFlip = signFlip(partition);
-    LongTable.View smallest = partition.of(first.smallest);
+    first.openNominations(partition);
     partition
         .of(hierarchy.tops())
-        .forEach((id, offset) -> smallest.update(id + offset, id ^ signFlip));
+        .forEach((id, offset) -> first.nominate(partition, id + offset, id ^ signFlip));
   }
 
   private void label(Partition partition) {
     long signFlip = signFlip(partition);
-    long[] smallest = partition.of(first.smallest).fetch(hierarchy.topsOf(partition)).await();
+    long[] smallest = first.leastNominated(partition, hierarchy.topsOf(partition));
     int[] index = {0};
-    partition.clear(labels);
-    partition.clear(hierarchy.tops());
+    partition.clear(labels());
     partition
         .of(graph)
-        .forEachVertex(vertex -> vertex.update(labels, smallest[index[0]++] ^ signFlip));
+        .forEachVertex(vertex -> vertex.update(labels(), smallest[index[0]++] ^ signFlip));
   }
 
   /** Makes the signed order of longs that of the ids. */

@@ -33,9 +33,6 @@ final class Level {
   final Kernel<Retiring> retire;
   final Kernel<Objective> contract;
 
-  /** For one round: by community, the least of what its vertices sent. */
-  final LongTable smallest;
-
   private final Graph graph;
   private final Hierarchy hierarchy;
   final Labelling communities;
@@ -43,7 +40,7 @@ final class Level {
   /** A group always holds the vertex that it is named after. */
   final Labelling groups;
 
-  /** The {@link Turn#time} at which each vertex, or a neighbour, last moved. */
+  /** The {@link Turn#time} at which each vertex, or a neighbour, last moved. When the moves are over it holds the {@linkplain #nominate nominations}, since a table takes 30 bytes a vertex. */
   private final LongTable disturbed;
 
   private final Derived<Volumes> volumes;
@@ -56,7 +53,6 @@ final class Level {
     communities = Labelling.declare(tables, name + "-community", graph);
     groups = Labelling.declare(tables, name + "-group", graph);
     disturbed = tables.longs(name + "-disturbed", graph.vertices(), Merge.max());
-    smallest = tables.longs(name + "-least-member", graph.vertices(), Merge.min(), Lifetime.ROUND);
     volumes = tables.derived(name + "-volumes", _ -> new Volumes());
     schedules =
         tables.derived(name + "-schedule", partition -> new Schedule(partition.of(graph).size()));
@@ -208,7 +204,7 @@ final class Level {
   /** Also names each community after a group that goes on to the next level. */
   private void retire(Partition partition, Retiring retiring) {
     Graph.View own = partition.of(graph);
-    Objective objective = retiring.objective;
+    Objective objective = retiring.objective; openNominations(partition);
     if (isFirst()) {
       partition.clear(hierarchy.tops());
     }
@@ -227,7 +223,7 @@ final class Level {
                 partition.update(
                     hierarchy.volume(), target == id ? (long) objective.unitsOf(weight) : 0));
       } else if (offsets[index] == 0) {
-        partition.of(smallest).update(id + homes[index], id);
+        nominate(partition, id + homes[index], id);
       }
     }
   }
@@ -241,7 +237,7 @@ final class Level {
     int[] leaders = select(own, index -> offsets[index] == 0 && !isolated.get(index));
     long[] labels =
         Arrays.stream(leaders).mapToLong(index -> own.idAt(index) + homes[index]).toArray();
-    long[] renamed = partition.of(smallest).fetch(labels).await();
+    long[] renamed = leastNominated(partition, labels);
     for (int i = 0; i < leaders.length; i++) {
       partition.of(hierarchy.starts()).send(own.idAt(leaders[i]), renamed[i], totals[leaders[i]]);
     }
@@ -259,7 +255,15 @@ final class Level {
     edges.flush();
   }
 
-  private Volumes volumesOf(Partition partition, double scale) {
+  /** Every partition calls this in the round that nominates. */
+void openNominations(Partition partition) { partition.clear(disturbed); }
+
+/** Offers a number as the new name of a set of vertices. */
+void nominate(Partition partition, long label, long name) { partition.of(disturbed).update(label, ~name); }
+
+long[] leastNominated(Partition partition, long[] labels) { return Arrays.stream(partition.of(disturbed).fetch(labels).await()).map(bits -> ~bits).toArray(); }
+
+private Volumes volumesOf(Partition partition, double scale) {
     return partition.get(volumes).of(partition.of(graph), scale);
   }
 
