@@ -65,11 +65,16 @@ public final class KCore implements Job {
         tables.kernel(
             "survey",
             partition -> {
-              long lowest = PEELED; long sum = 0;
-for (long degree : partition.of(degrees).ownValues()) { lowest = Math.min(lowest, degree); sum += isLeft(degree) ? degree : 0; }
-partition.update(least, lowest); partition.update(edges, sum);
-});
-BiFunction<Partition, Long, LongTable.Visitor> peeler =
+              long lowest = PEELED;
+              long sum = 0;
+              for (long degree : partition.of(degrees).ownValues()) {
+                lowest = Math.min(lowest, degree);
+                sum += isLeft(degree) ? degree : 0;
+              }
+              partition.update(least, lowest);
+              partition.update(edges, sum);
+            });
+    BiFunction<Partition, Long, LongTable.Visitor> peeler =
         (partition, k) ->
             (vertex, degree) -> {
               if (degree <= k) {
@@ -84,8 +89,14 @@ BiFunction<Partition, Long, LongTable.Visitor> peeler =
         tables.kernel(
             "peel-any",
             Codec.LONG,
-            (partition, k) -> { long[] own = partition.of(degrees).ownValues();
-for (int index = 0; index < own.length; index++) { if (own[index] <= k) { peeler.apply(partition, k).visit(partition.of(rest).idAt(index), own[index]); } } });
+            (partition, k) -> {
+              long[] own = partition.of(degrees).ownValues();
+              for (int index = 0; index < own.length; index++) {
+                if (own[index] <= k) {
+                  peeler.apply(partition, k).visit(partition.of(rest).idAt(index), own[index]);
+                }
+              }
+            });
     var peelMore =
         tables.kernel(
             "peel-more",

@@ -106,6 +106,12 @@ public final class LocalGraph {
     return derivedFile;
   }
 
+  /** Once all derived values have been dropped. */
+  public synchronized void deleteDerivedFile() {
+    Optional.ofNullable(derivedFile).ifPresent(LocalFile::close);
+    derivedFile = null;
+  }
+
   /** What the budget has left beside the layout, or else a little of its reserve. */
   public long unusedBytes() {
     return Math.max(heapBytes / 16, budget().spareBytes() - residentBytes() - results.heapBytes());
@@ -166,8 +172,7 @@ public final class LocalGraph {
     // Those of the last round, and those that it left for the next.
     deleteRoundFiles();
     deleteRoundFiles();
-    Optional.ofNullable(derivedFile).ifPresent(LocalFile::close);
-    derivedFile = null;
+    deleteDerivedFile();
     Arrays.fill(edgeCache, null);
     groups.replaceAll(group -> group.keeping(partitions));
     groups.stream().filter(each -> !each.isWorthKeeping()).forEach(each -> each.files().close());

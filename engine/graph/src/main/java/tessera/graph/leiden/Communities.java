@@ -8,7 +8,6 @@ import tessera.api.Controller;
 import tessera.api.ExactTotal;
 import tessera.api.Kernel;
 import tessera.api.LongTable;
-import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
@@ -92,7 +91,7 @@ public final class Communities {
   private final Level first;
   private final Level later;
   private final LastLevels last;
-  
+
   private final Aggregate<ExactTotal> weight;
   private final Kernel<Codec.Nothing> weigh;
   private final Kernel<Codec.Nothing> findSmallest;
@@ -129,7 +128,7 @@ public final class Communities {
   /** Finds the communities of the graph as it is now. */
   public Result run(Controller controller) {
     controller.pass(weigh);
-double scale = graph.input().weighted() ? scale(controller) : 1;
+    double scale = graph.input().weighted() ? scale(controller) : 1;
     Result result = new Result(0, 0);
     for (int iteration = 0; iteration < settings.iterations; iteration++) {
       Optional<Result> better = iterate(controller, scale, iteration);
@@ -223,7 +222,7 @@ double scale = graph.input().weighted() ? scale(controller) : 1;
 
   private void weigh(Partition partition) {
     partition.clear(labels());
-ExactTotal total = new ExactTotal();
+    ExactTotal total = new ExactTotal();
     partition
         .of(graph)
         .forEachVertex(vertex -> total.add(Math.min(vertex.outWeight(), Double.MAX_VALUE)));

@@ -8,7 +8,6 @@ import java.util.stream.IntStream;
 import tessera.api.Codec;
 import tessera.api.Derived;
 import tessera.api.Kernel;
-import tessera.api.Lifetime;
 import tessera.api.LongTable;
 import tessera.api.Mailbox;
 import tessera.api.Merge;
@@ -40,7 +39,10 @@ final class Level {
   /** A group always holds the vertex that it is named after. */
   final Labelling groups;
 
-  /** The {@link Turn#time} at which each vertex, or a neighbour, last moved. When the moves are over it holds the {@linkplain #nominate nominations}, since a table takes 30 bytes a vertex. */
+  /**
+   * The {@link Turn#time} at which each vertex, or a neighbour, last moved. When the moves are over
+   * it holds the {@linkplain #nominate nominations}, since a table takes 30 bytes a vertex.
+   */
   private final LongTable disturbed;
 
   private final Derived<Volumes> volumes;
@@ -204,7 +206,8 @@ final class Level {
   /** Also names each community after a group that goes on to the next level. */
   private void retire(Partition partition, Retiring retiring) {
     Graph.View own = partition.of(graph);
-    Objective objective = retiring.objective; openNominations(partition);
+    Objective objective = retiring.objective;
+    openNominations(partition);
     if (isFirst()) {
       partition.clear(hierarchy.tops());
     }
@@ -256,14 +259,22 @@ final class Level {
   }
 
   /** Every partition calls this in the round that nominates. */
-void openNominations(Partition partition) { partition.clear(disturbed); }
+  void openNominations(Partition partition) {
+    partition.clear(disturbed);
+  }
 
-/** Offers a number as the new name of a set of vertices. */
-void nominate(Partition partition, long label, long name) { partition.of(disturbed).update(label, ~name); }
+  /** Offers a number as the new name of a set of vertices. */
+  void nominate(Partition partition, long label, long name) {
+    partition.of(disturbed).update(label, ~name);
+  }
 
-long[] leastNominated(Partition partition, long[] labels) { return Arrays.stream(partition.of(disturbed).fetch(labels).await()).map(bits -> ~bits).toArray(); }
+  long[] leastNominated(Partition partition, long[] labels) {
+    return Arrays.stream(partition.of(disturbed).fetch(labels).await())
+        .map(bits -> ~bits)
+        .toArray();
+  }
 
-private Volumes volumesOf(Partition partition, double scale) {
+  private Volumes volumesOf(Partition partition, double scale) {
     return partition.get(volumes).of(partition.of(graph), scale);
   }
 

@@ -81,6 +81,8 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
       int worker) {
     this.graph = graph;
     this.local = local;
+    // Building another graph makes new views within an epoch.
+    local.deleteDerivedFile();
     this.sizes = sizes;
     this.ids = ids;
     this.rows = rows;

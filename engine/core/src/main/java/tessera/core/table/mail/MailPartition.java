@@ -5,10 +5,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import tessera.api.Lifetime;
 import tessera.api.Mailbox;
 import tessera.core.input.LocalFile;
+import tessera.core.step.Aborted;
 import tessera.core.step.Snapshot;
 import tessera.core.step.TaskThread;
 import tessera.core.table.partition.Segment;
@@ -29,6 +33,9 @@ public final class MailPartition implements TablePartition {
 
   /** For each saved segment, its first block. */
   private final List<Integer> segmentStarts = new ArrayList<>();
+
+  /** The spool of each segment that has yet to be written. */
+  private final Map<Object, Spool> pins = new LinkedHashMap<>();
 
   private volatile Spool frozen;
   private volatile Spool pending;
@@ -149,15 +156,37 @@ public final class MailPartition implements TablePartition {
   private Segment pin(int position) {
     int end = position + 1 < segmentStarts.size() ? segmentStarts.get(position + 1) : savedBlocks;
     var blocks = List.copyOf(frozen.blocks.subList(segmentStarts.get(position), end));
-    frozen.retain();
-    return new Segment(0, 0, out -> write(blocks, new DataOutputStream(out)), frozen::release);
+    Spool pinned = frozen;
+    pinned.retain();
+    Object held = new Object();
+    pins.put(held, pinned);
+    return new Segment(
+        0, 0, out -> write(pinned, blocks, new DataOutputStream(out)), () -> unpin(held));
   }
 
-  private static void write(List<LocalFile.Block<byte[]>> blocks, DataOutputStream out)
+  private synchronized void unpin(Object pin) {
+    Optional.ofNullable(pins.remove(pin)).ifPresent(Spool::release);
+  }
+
+  /** A checkpoint that its epoch's end has cut short unpins nothing. */
+  private void unpinAll() {
+    pins.values().forEach(Spool::release);
+    pins.clear();
+  }
+
+  private static void write(Spool spool, List<LocalFile.Block<byte[]>> blocks, DataOutputStream out)
       throws IOException {
     byte[] buffer = {};
     for (LocalFile.Block<byte[]> block : blocks) {
-      buffer = block.read(buffer);
+      // The writer of an ended epoch may still be running.
+      if (!spool.retain()) {
+        throw new Aborted();
+      }
+      try {
+        buffer = block.read(buffer);
+      } finally {
+        spool.release();
+      }
       out.writeInt(block.length());
       out.write(buffer, 0, block.length());
     }
@@ -188,6 +217,7 @@ public final class MailPartition implements TablePartition {
   @Override
   public synchronized boolean revert(int age) {
     boolean unchanged = age < marks;
+    unpinAll();
     marks = 0;
     endRound();
     pending.release();
@@ -197,7 +227,7 @@ public final class MailPartition implements TablePartition {
 
   @Override
   public synchronized void release() {
-    endRound();
+    unpinAll();
     frozen.release();
     pending.release();
   }

@@ -94,31 +94,54 @@ final class RunPacking {
     return at;
   }
 
-static int firstColumn(int start) { return start + Integer.BYTES; }
+  static int firstColumn(int start) {
+    return start + Integer.BYTES;
+  }
 
-/** Unpacks runs as they were. */
-static Unpacker unpacker(int stride) {
-return (in, start, messages) -> {
-int count = count(in, start);
-int at = firstColumn(start);
-for (int column = 0; column < stride; column++) {
-Values values = new Values(in, at, count);
-for (int i = 0; i < count; i++) { messages[i * stride + column] = values.get(i); }
-at = values.end; }
-return at; }; }
+  /** Unpacks runs as they were. */
+  static Unpacker unpacker(int stride) {
+    return (in, start, messages) -> {
+      int count = count(in, start);
+      int at = firstColumn(start);
+      for (int column = 0; column < stride; column++) {
+        Values values = new Values(in, at, count);
+        for (int i = 0; i < count; i++) {
+          messages[i * stride + column] = values.get(i);
+        }
+        at = values.end;
+      }
+      return at;
+    };
+  }
 
-@FunctionalInterface
-interface Unpacker {
-/** Unpacks a run to the start of an array, and returns where the run ends. */
-int unpack(byte[] in, int start, long[] into);
-}
+  @FunctionalInterface
+  interface Unpacker {
+    /** Unpacks a run to the start of an array, and returns where the run ends. */
+    int unpack(byte[] in, int start, long[] into);
+  }
 
-/** One column of a run. */
-static final class Values {
-final int end; private final byte[] in; private final int first; private final int bytes; private final int shift; private final long least; private final long mask;
+  /** One column of a run. */
+  static final class Values {
+    final int end;
+    private final byte[] in;
+    private final int first;
+    private final int bytes;
+    private final int shift;
+    private final long least;
+    private final long mask;
 
-Values(byte[] in, int at, int count) { this.in = in; first = at + COLUMN_HEADER_BYTES; bytes = widthOf(in, at); shift = in[at + 2 * Long.BYTES]; least = Bytes.getLong(in, at); mask = bytes == 0 ? 0 : -1L >>> (-bytes * Byte.SIZE); end = first + count * bytes; }
+    Values(byte[] in, int at, int count) {
+      this.in = in;
+      first = at + COLUMN_HEADER_BYTES;
+      bytes = widthOf(in, at);
+      shift = in[at + 2 * Long.BYTES];
+      least = Bytes.getLong(in, at);
+      mask = bytes == 0 ? 0 : -1L >>> (-bytes * Byte.SIZE);
+      end = first + count * bytes;
+    }
 
-long get(int index) { return least + ((Bytes.getLong(in, first + index * bytes) & mask) << shift); }
-}
+    long get(int index) {
+      return least + ((Bytes.getLong(in, first + index * bytes) & mask) << shift);
+    }
+  }
 }

@@ -37,20 +37,24 @@ final class SortKey {
   }
 
   /** Unpacks runs as keys, of which at least so many leading bits are right. */
-RunPacking.Unpacker unpacker(int bits) {
-return (in, start, keys) -> {
-int count = RunPacking.count(in, start);
-Arrays.fill(keys, 0, count * longs, 0);
-int at = RunPacking.firstColumn(start);
-for (Field field : fields) {
-var column = new RunPacking.Values(in, at, count);
-if (field.mask != 0 && Long.SIZE * (field.word + 1) - field.place - Long.bitCount(field.mask) < bits) { encode(column, field, keys, count); }
-at = column.end;
-}
-return at;
-}; }
+  RunPacking.Unpacker unpacker(int bits) {
+    return (in, start, keys) -> {
+      int count = RunPacking.count(in, start);
+      Arrays.fill(keys, 0, count * longs, 0);
+      int at = RunPacking.firstColumn(start);
+      for (Field field : fields) {
+        var column = new RunPacking.Values(in, at, count);
+        if (field.mask != 0
+            && Long.SIZE * (field.word + 1) - field.place - Long.bitCount(field.mask) < bits) {
+          encode(column, field, keys, count);
+        }
+        at = column.end;
+      }
+      return at;
+    };
+  }
 
-/** The messages of the keys in an array, and then of those in some batches. */
+  /** The messages of the keys in an array, and then of those in some batches. */
   MessageBatches messagesOf(long[] first, MessageBatches rest) {
     return new MessageBatches() {
       private final long[] messages = new long[RunPacking.maxLongs(fields.length)];
@@ -81,9 +85,13 @@ return at;
   }
 
   private void encode(RunPacking.Values column, Field field, long[] keys, int count) {
-for (int i = 0; i < count; i++) { keys[i * longs + field.word] |= ((column.get(i) - field.least) >>> field.shift) << field.place; } }
+    for (int i = 0; i < count; i++) {
+      keys[i * longs + field.word] |=
+          ((column.get(i) - field.least) >>> field.shift) << field.place;
+    }
+  }
 
-private void decode(long[] keys, int start, int column, long[] messages, int length) {
+  private void decode(long[] keys, int start, int column, long[] messages, int length) {
     Field field = fields[column];
     for (int to = column, from = start + field.word;
         to < length;

@@ -42,18 +42,30 @@ public final class SortedMessages implements AutoCloseable {
     int buckets = Integer.highestOneBit(Math.clamp(inMemory.length / BUCKET_LONGS, 2, MAX_BUCKETS));
     int shift = Long.SIZE - Integer.numberOfTrailingZeros(buckets);
     int[] next = new int[buckets];
-MessageSort sort = new MessageSort(key.longs);
-MessageBatches keys = unsorted.read(key.unpacker(Long.SIZE - shift), key.longs);
-for (int longs; (longs = keys.next()) > 0; checkAborted.run()) { sort.count(keys.messages(), 0, longs, shift, buckets - 1, next); }
-for (int bucket = buckets - 1, end = inMemory.length; bucket >= 0; bucket--) { end -= next[bucket]; next[bucket] = end; }
-keys = keysOf(unsorted);
-for (int longs; (longs = keys.next()) > 0; checkAborted.run()) { sort.scatter(keys.messages(), 0, longs, 0, shift, buckets - 1, next, inMemory); }
-for (int bucket = 0, start = 0; bucket < buckets; start = next[bucket++]) { checkAborted.run(); sort.sort(inMemory, start, next[bucket]); }
-}
+    MessageSort sort = new MessageSort(key.longs);
+    MessageBatches keys = unsorted.read(key.unpacker(Long.SIZE - shift), key.longs);
+    for (int longs; (longs = keys.next()) > 0; checkAborted.run()) {
+      sort.count(keys.messages(), 0, longs, shift, buckets - 1, next);
+    }
+    for (int bucket = buckets - 1, end = inMemory.length; bucket >= 0; bucket--) {
+      end -= next[bucket];
+      next[bucket] = end;
+    }
+    keys = keysOf(unsorted);
+    for (int longs; (longs = keys.next()) > 0; checkAborted.run()) {
+      sort.scatter(keys.messages(), 0, longs, 0, shift, buckets - 1, next, inMemory);
+    }
+    for (int bucket = 0, start = 0; bucket < buckets; start = next[bucket++]) {
+      checkAborted.run();
+      sort.sort(inMemory, start, next[bucket]);
+    }
+  }
 
-private MessageBatches keysOf(Spool spool) { return spool.read(key.unpacker(Integer.MAX_VALUE), key.longs); }
+  private MessageBatches keysOf(Spool spool) {
+    return spool.read(key.unpacker(Integer.MAX_VALUE), key.longs);
+  }
 
-private void sortInRuns(MessageBatches keys, long[] buffer) {
+  private void sortInRuns(MessageBatches keys, long[] buffer) {
     MessageSort sort = new MessageSort(key.longs);
     for (int longs = keys.next(); longs > 0; ) {
       int length = 0;

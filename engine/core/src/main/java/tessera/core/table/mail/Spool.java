@@ -98,10 +98,12 @@ final class Spool {
   }
 
   /** Reads it a run at a time. */
-  MessageBatches read() { return read(RunPacking.unpacker(stride), stride); }
+  MessageBatches read() {
+    return read(RunPacking.unpacker(stride), stride);
+  }
 
-/** The same in another form, in which a message takes so many longs. */
-MessageBatches read(RunPacking.Unpacker unpacker, int longsEach) {
+  /** The same in another form, in which a message takes so many longs. */
+  MessageBatches read(RunPacking.Unpacker unpacker, int longsEach) {
     return new MessageBatches() {
       private final long[] messages =
           new long[(int) Math.min(size * stride, RunPacking.maxLongs(stride))];
@@ -137,8 +139,9 @@ MessageBatches read(RunPacking.Unpacker unpacker, int longsEach) {
     };
   }
 
-  void retain() {
-    users.incrementAndGet();
+  /** Adds a user, unless the file has been deleted. */
+  boolean retain() {
+    return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
   }
 
   /** The last user deletes the file. Callable from any thread. */
