@@ -95,12 +95,15 @@ final class ExecutorAllocation {
    */
   boolean reserveMore(EpochPlan plan, Set<Member> full) {
     double share = 0;
+    double attainable = attainableShare();
     List<Placement.Machine> machines = plan.placement().machines();
     for (int rank = 0; rank < machines.size(); rank++) {
       Member member = plan.members().get(rank);
       long heapBytes = machines.get(rank).heapBytes();
       Processes worker = failureDetector.processes(member);
-      long most = Math.min(machines.get(rank).wholeHeapBytes(), worker.attainableBy(metadata.id));
+      long most =
+          Math.min(
+              machines.get(rank).wholeHeapBytes(), Math.round(attainable * worker.memoryBytes()));
       if ((full.isEmpty() || full.contains(member)) && heapBytes >> 20 < most >> 20) {
         share = Math.max(share, Math.min(GROWTH * heapBytes, (double) most) / worker.memoryBytes());
       }
@@ -127,7 +130,7 @@ final class ExecutorAllocation {
 
   /** What the job is waiting for, if too few of these workers have memory for it. */
   Optional<String> lackOfMemory(List<Member> eligible) {
-    settleForAttainable(eligible);
+    settleForAttainable();
     List<Processes> largeEnough =
         eligible.stream()
             .map(failureDetector::processes)
@@ -163,18 +166,23 @@ final class ExecutorAllocation {
    * A job that serves may have grown since. Waiting would then never end, so this one tries what is
    * left.
    */
-  private void settleForAttainable(List<Member> eligible) {
-    double most =
-        eligible.stream()
-            .map(failureDetector::processes)
-            .filter(worker -> leastShare > 0 && !worker.hasRoomFor(request))
-            .mapToDouble(worker -> (double) worker.attainableBy(metadata.id) / worker.memoryBytes())
-            .min()
-            .orElse(leastShare);
-    if (most < leastShare) {
-      leastShare = most;
+  private void settleForAttainable() {
+    if (leastShare > 0 && attainableShare() < leastShare) {
+      leastShare = attainableShare();
       request = newRequest();
     }
+  }
+
+  /**
+   * The part of its memory that the job can come to have on every worker that could take it at all.
+   */
+  private double attainableShare() {
+    return health.eligible().stream()
+        .map(failureDetector::processes)
+        .filter(worker -> worker.attainableBy(metadata.id) > 0)
+        .mapToDouble(worker -> (double) worker.attainableBy(metadata.id) / worker.memoryBytes())
+        .min()
+        .orElse(1);
   }
 
   /** The job is waiting for something else. */
