@@ -36,8 +36,7 @@ public final class CheckpointParticipant {
   private static final CompletableFuture<Boolean> NOTHING = CompletableFuture.completedFuture(true);
   private static final int POLLS_PER_STEP = 12;
 
-  /** So few have one thread for the network, which is slower than one that packs. */
-  private static final int MOST_THREADS_FOR_ONE_PACKER = 4;
+  
 
   /** Linux counts idle time in units of 10 ms. */
   private static final Duration MIN_POLL = Duration.ofMillis(30);
@@ -99,7 +98,7 @@ public final class CheckpointParticipant {
     long checkpoint = save.checkpoint();
     uploads.replaceable = replaceable;
     // A serving job saves a little at a time, and more tasks would only delay it.
-    if (replaceable && context.member().threads() > MOST_THREADS_FOR_ONE_PACKER) {
+    if (replaceable && context.member().threads() > 1) {
       snapshots.forEach(snapshot -> packing.add(_ -> snapshot.content().prepare()));
     }
     CompletableFuture<Boolean> written = new CompletableFuture<>();

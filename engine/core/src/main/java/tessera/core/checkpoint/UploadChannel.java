@@ -1,10 +1,8 @@
 package tessera.core.checkpoint;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -33,16 +31,6 @@ import tessera.protocol.SavedFileName;
  */
 final class UploadChannel {
   private static final Logger LOG = LoggerFactory.getLogger(UploadChannel.class);
-
-  /**
-   * So many chunks are handed to the loop together, and only the last is answered. An answer costs
-   * about as much as a chunk does.
-   */
-  private static final int CHUNKS_PER_ANSWER = 4;
-
-  /** The id of an append that gets no answer. If it fails, so does the next that gets one. */
-  private static final long UNANSWERED = 0;
-
   private final Scope scope;
   private final Streams streams;
   private final WorkerStore store;
@@ -75,10 +63,7 @@ final class UploadChannel {
         _ -> {
           Appended answer = new Appended(append.id(), copy.write(append, bytes));
           bytes.recycle();
-          if (append.id() != UNANSWERED) {
-            scope.post(
-                writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
-          }
+          scope.post(writer == self ? () -> received(answer) : () -> streams.send(writer, answer));
         });
   }
 
@@ -109,7 +94,6 @@ final class UploadChannel {
     volatile long answeredNanos;
 
     // Only the saving task uses the rest.
-    private final List<Chunk> batch = new ArrayList<>();
     long sentBytes;
 
     /** For how long the writer has waited for this upload while others were idle. */
@@ -139,40 +123,26 @@ final class UploadChannel {
      */
     void append(long dataset, SavedFileName file, Chunk chunk, Runnable onAnswer) {
       boolean last = chunk.last();
-      batch.add(chunk);
-      if (!last && batch.size() < CHUNKS_PER_ANSWER) {
-        return;
-      }
-      List<Chunk> chunks = List.copyOf(batch);
-      batch.clear();
-      chunks.forEach(each -> sentBytes += each.bytes().length());
-      int count = chunks.size();
-      unanswered.addAndGet(count);
+      sentBytes += chunk.bytes().length();
+      unanswered.incrementAndGet();
       Consumer<String> answered =
           answer -> {
             problem = problem.isEmpty() ? answer : problem;
             durable = last && problem.isEmpty();
             answeredNanos = scope.nowNanos();
-            unanswered.addAndGet(-count);
+            unanswered.decrementAndGet();
             onAnswer.run();
           };
       scope.post(
           () -> {
-            awaited.put(++nextId, answered);
-            for (int i = 0; i < count; i++) {
-              Chunk next = chunks.get(i);
-              long id = i == count - 1 ? nextId : UNANSWERED;
-              send(new Append(id, dataset, file, next.offset(), next.last()), next.bytes());
+            Append append = new Append(++nextId, dataset, file, chunk.offset(), last);
+            awaited.put(append.id(), answered);
+            if (holder == self) {
+              received(self, append, chunk.bytes());
+            } else {
+              streams.send(holder, append, chunk.bytes());
             }
           });
-    }
-
-    private void send(Append append, Payload bytes) {
-      if (holder == self) {
-        received(self, append, bytes);
-      } else {
-        streams.send(holder, append, bytes);
-      }
     }
 
     int holder() {

@@ -85,8 +85,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a checkpoint recorded before the fsync",
               "core/checkpoint/UploadChannel",
-              "unanswered.addAndGet(count);",
-              "unanswered.addAndGet(count); durable = last;",
+              "unanswered.incrementAndGet();",
+              "unanswered.incrementAndGet(); durable = last;",
               "SavedMeansDurable"),
           new PlantedBug(
               "a parity that leaves out a stripe",
