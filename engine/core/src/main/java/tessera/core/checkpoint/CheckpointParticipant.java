@@ -36,8 +36,6 @@ public final class CheckpointParticipant {
   private static final CompletableFuture<Boolean> NOTHING = CompletableFuture.completedFuture(true);
   private static final int POLLS_PER_STEP = 12;
 
-  
-
   /** Linux counts idle time in units of 10 ms. */
   private static final Duration MIN_POLL = Duration.ofMillis(30);
 

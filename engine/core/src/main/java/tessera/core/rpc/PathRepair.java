@@ -207,7 +207,7 @@ final class PathRepair {
   }
 
   private boolean carriesDetours(String address) {
-    return peers.isOpen(address) && !peers.spare.includes(address);
+    return peers.isOpen(address) && !peers.spare.wasAlwaysSpare(address);
   }
 
   private List<String> neighbours() {

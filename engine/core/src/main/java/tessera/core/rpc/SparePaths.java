@@ -35,6 +35,9 @@ public final class SparePaths {
   /** Those that have ever been spare. They may be dead although they look open. */
   private final Set<String> all = new HashSet<>();
 
+  /** Those that an epoch has relied on. A later grid may make them spare, but no less sound. */
+  private final Set<String> essential = new HashSet<>();
+
   private Map<String, String> relays = Map.of();
   private int window = FIRST_WINDOW;
 
@@ -66,6 +69,14 @@ public final class SparePaths {
 
   boolean includes(String address) {
     return all.contains(address);
+  }
+
+  void noteEssential(String address) {
+    essential.add(address);
+  }
+
+  boolean wasAlwaysSpare(String address) {
+    return all.contains(address) && !essential.contains(address);
   }
 
   boolean isDialling(String address) {

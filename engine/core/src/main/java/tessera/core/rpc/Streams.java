@@ -72,6 +72,7 @@ public final class Streams {
 
   /** Connects ahead of need, so that handshakes and detours overlap with loading. */
   public void warm(int member) {
+    peers.spare.noteEssential(plan.addressOf(member));
     send(member, new EpochMessage.Greeting());
   }
 
@@ -98,6 +99,9 @@ public final class Streams {
       stream.acknowledgeOn = from;
       stream.received++;
       payloadBytes += payload.length();
+      if (envelope.body().get() instanceof EpochMessage.Greeting && payload.length() == 0) {
+        peers.spare.noteEssential(stream.address);
+      }
       receiver.receive(sender, envelope.body().get(), payload);
     } else {
       // A retransmission. After a pause they arrive on several connections, and this one may be

@@ -64,13 +64,19 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
   }
 
   /**
-   * The spare holders: the worker's neighbours, and then a few others. Each writer starts after its
-   * own rank, so that writers which share a holder choose different spares.
+   * The spare holders: the worker's row and column, to which its paths are open, and then a few
+   * others. Each writer starts after its own rank, so that writers which share a holder choose
+   * different spares.
    */
   public static List<Integer> spares(int workers, Grid grid, int self) {
     List<Integer> all = IntStream.range(0, workers).mapToObj(i -> (self + i) % workers).toList();
-    return Stream.concat(
-            neighbours(all, grid.columns(), self).stream(), all.stream().limit(2 * MAX_STRIPED))
+    Stream<Integer> column =
+        all.stream().filter(other -> other % grid.columns() == self % grid.columns());
+    return Stream.of(
+            neighbours(all, grid.columns(), self).stream(),
+            column,
+            all.stream().limit(2 * MAX_STRIPED))
+        .flatMap(Function.identity())
         .distinct()
         .toList();
   }

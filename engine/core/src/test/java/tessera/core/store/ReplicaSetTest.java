@@ -47,6 +47,12 @@ class ReplicaSetTest {
   }
 
   @Test
+  void sparesOnAGridAreFirstThoseThatNeedNoNewPath() {
+    assertThat(ReplicaSet.spares(25, new Grid(25, 5), 4))
+        .startsWith(4, 0, 1, 2, 3, 9, 14, 19, 24, 5);
+  }
+
+  @Test
   void rackLabelDoesNotPutTwoCopiesOrStripesOnOneMachine() {
     for (int machines = 3; machines <= 8; machines++) {
       List<Member> workers = new ArrayList<>();
