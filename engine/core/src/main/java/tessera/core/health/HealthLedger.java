@@ -91,7 +91,8 @@ public final class HealthLedger {
     double recentDiskSeconds;
     double recentDiskMib;
     boolean outlier;
-    long outlierTick;
+ boolean withinMargin;
+ long outlierTick;
     long confirmedTick;
 
     /** Like the outlier seconds, for the samples in which the processor lagged. */
@@ -265,6 +266,11 @@ public final class HealthLedger {
     return machine(outlier.worker).sample.busy(outlier.resource);
   }
 
+  /** Whether it is a processor that is slower than the median, but by less than the margin. */
+  boolean onlyLags(Finding outlier) {
+    return outlier.resource == Resource.PROCESSOR && machine(outlier.worker).withinMargin;
+  }
+
   /** Whether a machine has had no outlier for a whole back-off. */
   boolean hasRecovered(Member worker) {
     return find(worker).filter(each -> now() - each.outlierTick < firstBackoffTicks()).isEmpty();
@@ -412,6 +418,7 @@ public final class HealthLedger {
       return;
     }
     machine.outlier = true;
+ machine.withinMargin = machine.sample.cost(resource) < resource.slowCost(median);
     machine.outlierTick = now();
     Finding finding =
         new Finding(

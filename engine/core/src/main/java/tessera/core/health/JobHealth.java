@@ -194,6 +194,10 @@ public final class JobHealth {
     // Storage goes around a slow disk, so the others are idle for another reason.
     double idle =
         outlier.resource() == Resource.DISK ? 0 : HealthLedger.median(members, this::idleShareOf);
+    if (!serves && ledger.onlyLags(outlier)) {
+      // It is given less work, and holds nobody up if it is then idle as much as they are.
+      return Math.max(0, idle - idleShareOf(outlier.worker()));
+    }
     // In a first load the others have work of their own, but every later step will wait.
     return Math.max(idle, activity.firstLoad ? ledger.busy(outlier) : 0);
   }

@@ -30,15 +30,6 @@ public record RangePartitioner(
   /** If none of those leaves every worker room, nothing counts but even numbers of vertices. */
   private static final long LAST_VERTEX_COST = 1 << 16;
 
-  /** A machine that is slower still is for the job to leave out. */
-  private static final double MIN_SPEED = 0.25;
-
-  /** A fast machine may only have had idle neighbours, and all would wait for it later. */
-  private static final double MAX_SPEED = 1;
-
-  /** Machines differ less in a round than in reading; see journal/decisions/shares-by-speed.md. */
-  private static final double SPEED_EXPONENT = 0.7;
-
   /** {@code sizes} says what each partition costs. */
   public record Cut(Partitioning partitioning, long[] sizes) {
     /** The same rows in other ranges, whose costs are unknown. */
@@ -79,8 +70,8 @@ public record RangePartitioner(
       double[] speeds,
       long input,
       Optional<double[]> maxVertices) {
-    double[] fair = shares(placement, speeds);
-    double[] even = shares(placement, new double[0]);
+    double[] fair = Shares.fair(placement, speeds, rows.edges());
+    double[] even = Shares.even(placement);
     for (long vertexCost : VERTEX_COSTS) {
       CostHistogram costs = costsOf(rows, vertexCost);
       for (double[] shares : Arrays.equals(fair, even) ? List.of(even) : List.of(fair, even)) {
@@ -101,16 +92,6 @@ public record RangePartitioner(
       left[placement.ownerOf(ranges.partitionOf(vertex))] -= 1L << rows.vertexShift();
     }
     return Arrays.stream(left).allMatch(each -> each >= 0);
-  }
-
-  /** Every step waits for the slowest worker, so a slow one gets less of the work. */
-  private static double[] shares(Placement placement, double[] speeds) {
-    double[] weights = Arrays.stream(placement.partitionCounts()).asDoubleStream().toArray();
-    for (int worker = 0; worker < speeds.length; worker++) {
-      weights[worker] *= Math.pow(Math.clamp(speeds[worker], MIN_SPEED, MAX_SPEED), SPEED_EXPONENT);
-    }
-    double all = Arrays.stream(weights).sum();
-    return Arrays.stream(weights).map(weight -> weight / all).toArray();
   }
 
   private Cut cut(long input, double... tolerances) {

@@ -76,7 +76,7 @@ class RangePartitionerTest {
   @Test
   void slowWorkerGetsLessUnlessTheOthersHaveNoRoom() {
     speeds = new double[] {1, 1, 0.4, 1};
-    assertThat(cut(4, 8, split -> split / SPLITS_EACH, 3).shares[2]).isBetween(0.55, 0.65);
+    assertThat(cut(4, 8, split -> split / SPLITS_EACH, 3).shares[2]).isBetween(0.42, 0.52);
     assertThat(cut(4, 8, split -> split / SPLITS_EACH, 1.05).shares[2]).isBetween(0.95, 1.05);
   }
 
