@@ -91,8 +91,8 @@ public final class HealthLedger {
     double recentDiskSeconds;
     double recentDiskMib;
     boolean outlier;
- boolean withinMargin;
- long outlierTick;
+    boolean withinMargin;
+    long outlierTick;
     long confirmedTick;
 
     /** Like the outlier seconds, for the samples in which the processor lagged. */
@@ -418,7 +418,7 @@ public final class HealthLedger {
       return;
     }
     machine.outlier = true;
- machine.withinMargin = machine.sample.cost(resource) < resource.slowCost(median);
+    machine.withinMargin = machine.sample.cost(resource) < resource.slowCost(median);
     machine.outlierTick = now();
     Finding finding =
         new Finding(

@@ -15,7 +15,6 @@ import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
 import tessera.core.spi.Launcher;
 import tessera.core.store.Dataset;
-import tessera.core.store.Manifest;
 import tessera.core.store.SegmentSearch;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
@@ -407,16 +406,7 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private Phase phase() {
-    if (epoch == null && (blocked || clock.now() < notBeforeTick || !downtime.isOn())) {
-      return Phase.WAITING;
-    } else if (epoch != null && metadata.inputs.get().isEmpty()) {
-      return Phase.LOAD;
-    } else if (epoch == null || downtime.isOn()) {
-      return downtime.isRebalancing() ? Phase.MOVES : Phase.RECOVERY;
-    }
-    return epoch.tables.isWriting()
-        ? Phase.PUBLISH
-        : epoch.rebalancing.isInPass() ? Phase.OUTPUT : Phase.ROUNDS;
+    return JobView.phaseOf(metadata, epoch, downtime, blocked || clock.now() < notBeforeTick);
   }
 
   private void checkpointRecorded() {
@@ -568,16 +558,16 @@ public final class JobRun implements Launcher.Listener {
 
   public Status.Job status() {
 
-    return status(
-        epoch().filter(_ -> !downtime.isRebalancing()).map(Epoch::delay).orElse(waitingFor()),
-        openStep(),
-        epoch().map(each -> each.barrier.waitingFor()).orElse(List.of()),
-        isStopping() ? List.of() : metadata.events.counts());
+    return view().status();
   }
 
   /** The status without events, and without anything that takes a look at every worker. */
   public Status.Job summary() {
-    return status(waitingFor(), Optional.empty(), List.of(), List.of());
+    return view().summary();
+  }
+
+  private JobView view() {
+    return new JobView(this, epoch(), downtime, members, round(), waitingFor());
   }
 
   private String waitingFor() {
@@ -588,29 +578,6 @@ public final class JobRun implements Launcher.Listener {
 
   public Optional<Status.OpenStep> openStep() {
     return epoch().flatMap(Epoch::openStep);
-  }
-
-  private Status.Job status(
-      String detail,
-      Optional<Status.OpenStep> step,
-      List<Status.Waiting> awaited,
-      List<Status.EventCount> events) {
-    return new Status.Job(
-        name(),
-        metadata.id,
-        metadata.spec().code(),
-        state(),
-        round(),
-        dataset().recorded().map(Manifest::round).orElse(0L),
-        failure()
-            .map(Failure::message)
-            .or(() -> Optional.of(detail).filter(text -> !text.isEmpty()))
-            .or(members::anyExclusion)
-            .orElse(""),
-        metadata.events.elapsedNanos() / 1_000_000,
-        step,
-        awaited,
-        events);
   }
 
   /** False only once the metadata store is known to have its end. */
