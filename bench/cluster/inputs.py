@@ -22,7 +22,7 @@ def command(machine, case, part):
         # A writer keeps to few DataNodes. With adjacent parts, those alone would serve a lost worker's share again.
         part = part % each * len(machine.workers) + part // each
     # URL files hold fewer lines, so that they are about as large as the compressed files of numbers.
-    files = ["--files", str((128 if case.workload == "sites" else 32) // each)] if case.ids == "text" else []
+    files = ["--files", str((128 if case.workload == "sites" and each > 1 else 32) // each)] if case.ids == "text" else []
     return [machine.tessera, "generate", *case.generator(), *files, "--output", case.input,
             "--part", f"{part}/{each * len(machine.workers)}"]
 
