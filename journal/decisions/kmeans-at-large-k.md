@@ -24,8 +24,13 @@ We expected larger tiles to matter, and they did not. Medians on one AVX-512 cor
 So one tile of 6 x 2 serves every processor. The whole search reaches 230 to 260 at k = 16,384 x 768. Widening after each chunk, with 60 rows in place of 120, gained about 5%, which is within the noise.
 One bound for each point replaced those for each group, to keep the search simple. That change was not timed alone, and the new job was not timed in turn with the old.
 
-**The start.** K-means|| holds 6k candidates and multiplies as much as twelve rounds. It stays for small k, where its greedy pick is quick. A large k draws growing batches of k-means++.
+**The start.** K-means|| holds 6k candidates and multiplies as much as six rounds. It stays for small k, where its greedy pick is quick. A large k draws growing batches of k-means++.
 The quality of the two was not compared.
+Each pass of k-means|| searches only the new candidates, at 4 bytes a point. On 2M x 128 with k = 256, on four cores of a busy machine, the job apart from its rounds fell from 10.1 to 11.1 s to 7.0 to 8.8, with the same bits.
+Those runs also had the compiler's settings below.
+
+**The compiler.** Making threads wait for the SIMD loops to be compiled took a first round from 2.3 to 3.2 s to 2.2 to 2.7. Compiling them twenty times sooner as well gave 1.6 to 2.1,
+but in two runs of six all later rounds were then three times as slow, probably from profiles that were not ripe. Neither was kept.
 
 **Two levels.** With plain means as the groups' centres, the largest of 128 groups had 1,172 of 16,384 centroids, and 8 probes were 2.3 times as fast as an exact search.
 Moving each centre out to its members' radius left 363, and made it 4 times as fast. The cost of one assignment was 0.4% above the exact one either way, on 2,048 generated clouds.

@@ -3,8 +3,11 @@ package tessera.jobs.kmeans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ObjDoubleConsumer;
+import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
+import tessera.api.Derived;
 import tessera.api.Kernel;
 import tessera.api.Partition;
 import tessera.api.Points;
@@ -26,7 +29,51 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
     return (double) clusters * Math.max(clusters, 128) * Math.max(dimensions, 128) <= 1 << 27;
   }
 
+  /**
+   * The nearest candidate of each of a partition's points, so that a pass searches only new ones.
+   */
+  private static final class Closest {
+    private final double[] lanes = new double[Simd.DISTANCE_LANES];
+    private int[] indexes = {};
+    private int covered;
+
+    /** The visitor gets each point with its squared distance from the nearest of all. */
+    void cover(Points.View own, Centroids all, ObjDoubleConsumer<Query> visitor) {
+      // A pass that drew nothing searches the last candidate again.
+      int from = Math.min(covered, all.count() - 1);
+      if (from == 0) {
+        indexes = new int[own.size()];
+      }
+      Nearest.findAll(
+          own,
+          new Centroids(IntStream.range(from, all.count()).mapToObj(all::get).toList()),
+          point -> {
+            int place = (int) (point.number - own.first());
+            double before =
+                Simd.squaredDistance(point.values, point.offset, all.get(indexes[place]), lanes);
+            if (point.distance() < before) {
+              indexes[place] = from + point.nearest();
+            }
+            visitor.accept(point, Math.min(before, point.distance()));
+          });
+      covered = all.count();
+    }
+
+    /** Counts the points of each candidate, and frees the memory. */
+    long[] weigh(Points.View own, Centroids all) {
+      cover(own, all, (_, _) -> {});
+      long[] counts = new long[all.count()];
+      for (int index : indexes) {
+        counts[index]++;
+      }
+      indexes = new int[0];
+      covered = 0;
+      return counts;
+    }
+  }
+
   Start declare(Tables tables) {
+    Derived<Closest> closest = tables.derived("closest", _ -> new Closest());
     Shared<Centroids> candidates = tables.shared("candidates", Centroids.FLOAT_CODEC);
     Aggregate<Sample> drawn = tables.aggregate("drawn", Sample.CODEC, Sample::merge);
     Aggregate<long[]> weights = tables.aggregate("weights", Codec.LONGS, SampledStart::add);
@@ -34,10 +81,15 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
         tables.kernel(
             "draw",
             Codec.INT,
-            (partition, pass) -> partition.update(drawn, draw(partition, candidates, pass)));
+            (partition, pass) ->
+                partition.update(drawn, draw(partition, partition.get(closest), candidates, pass)));
     Kernel<Codec.Nothing> weigh =
         tables.kernel(
-            "weigh", partition -> partition.update(weights, weigh(partition, candidates)));
+            "weigh",
+            partition ->
+                partition.update(
+                    weights,
+                    partition.get(closest).weigh(partition.of(points), partition.get(candidates))));
     // A kernel, for its SIMD and so that a replayed program need not do it again.
     Kernel<long[]> pick =
         tables.kernel(
@@ -68,7 +120,8 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
   }
 
   /** Pass 0 draws one point evenly. */
-  private Sample draw(Partition partition, Shared<Centroids> candidates, int pass) {
+  private Sample draw(
+      Partition partition, Closest closest, Shared<Centroids> candidates, int pass) {
     Points.View own = partition.of(points);
     Sample sample = new Sample(pass == 0 ? 1 : 2 * clusters, own.dimensions());
     if (pass == 0) {
@@ -76,24 +129,17 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
           (number, values, offset) ->
               sample.offer(Sample.uniform(seed, pass, number), number, values, offset));
     } else {
-      Nearest.findAll(
+      closest.cover(
           own,
           partition.get(candidates),
-          point -> {
-            if (point.distance() > 0) {
-              double time = Sample.rank(seed, pass, point.number, point.distance());
+          (point, distance) -> {
+            if (distance > 0) {
+              double time = Sample.rank(seed, pass, point.number, distance);
               sample.offer(time, point.number, point.values, point.offset);
             }
           });
     }
     return sample;
-  }
-
-  private long[] weigh(Partition partition, Shared<Centroids> candidates) {
-    Centroids all = partition.get(candidates);
-    long[] counts = new long[all.count()];
-    Nearest.findAll(partition.of(points), all, point -> counts[point.nearest()]++);
-    return counts;
   }
 
   private static long[] add(long[] counts, long[] others) {
