@@ -277,7 +277,8 @@ class ParquetInputTest {
             .begin(OutputStream.nullOutputStream(), List.of(Row.Type.TEXT), List.of(), false);
     long[] range = {ColumnFormat.Encoder.range(0, 2)};
     encoder.add(range, new byte[] {(byte) 0xc3, (byte) 0xa9}, 1);
-    assertThatThrownBy(() -> encoder.add(range, new byte[] {'f', (byte) 0xe9}, 1))
+    encoder.add(range, new byte[] {'f', (byte) 0xe9}, 1);
+    assertThatThrownBy(encoder::finish)
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("UTF-8");
   }

@@ -56,12 +56,13 @@ final class ColumnChunkWriter {
     return storedBytes;
   }
 
-  void add(long number, byte[] text) throws IOException {
+  /** Returns whether that ended a page, as {@link #addList} does. */
+  boolean add(long number, byte[] text) throws IOException {
     pageBytes += values.add(number, text);
-    endRow(1);
+    return endRow(1);
   }
 
-  void addList(long[] numbers, int from, int to, byte[] text) throws IOException {
+  boolean addList(long[] numbers, int from, int to, byte[] text) throws IOException {
     for (int field = from; field < to; field++) {
       pageBytes += values.add(numbers[field], text);
     }
@@ -70,14 +71,16 @@ final class ColumnChunkWriter {
     defined.set(pageEntries, pageEntries + to - from);
     emptyLists += from == to ? 1 : 0;
     pageBytes++;
-    endRow(rowEntries);
+    return endRow(rowEntries);
   }
 
-  private void endRow(int rowEntries) throws IOException {
+  private boolean endRow(int rowEntries) throws IOException {
     pageEntries += rowEntries;
-    if (pageBytes >= PAGE_BYTES) {
-      endPage();
+    if (pageBytes < PAGE_BYTES) {
+      return false;
     }
+    endPage();
+    return true;
   }
 
   private void endPage() throws IOException {

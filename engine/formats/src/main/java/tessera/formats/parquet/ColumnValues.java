@@ -24,7 +24,10 @@ sealed interface ColumnValues {
   /** It is settled once a page has been written. */
   Encoding encoding();
 
-  /** Takes a field as {@code ColumnFormat.Encoder} does, and returns the memory that it needs. */
+  /**
+   * Takes a field as {@code ColumnFormat.Encoder} does, and returns how much more memory the page
+   * needs.
+   */
   int add(long number, byte[] text);
 
   /** Writes the values since the last page. */
@@ -131,14 +134,28 @@ sealed interface ColumnValues {
     /** Longer bounds would swell the footer. */
     private static final int MAX_BOUND_BYTES = 2 << 10;
 
-    private final Numbers prefixLengths = new Numbers(Row.Type.INT32);
-    private final Numbers suffixLengths = new Numbers(Row.Type.INT32);
+    /** Values are coded a batch at a time, in short loops that the compiler soon settles. */
+    private static final int BATCH_BYTES = 16 << 10;
+
+    private static final int BATCH_VALUES = 256;
+
+    /** The last value that was coded, and then those that are not yet. */
+    private final ByteSink batch = new ByteSink(ShortStrings.PADDING);
+
+    /** Where each of those starts, and where the last ends. */
+    private final int[] starts = new int[BATCH_VALUES + 2];
+
+    private int uncoded;
+
+    // The page's coded values.
+    private long[] prefixLengths = {};
+    private long[] suffixLengths = {};
     private final ByteSink suffixes = new ByteSink(0);
+    private int count;
+
+    private final DeltaPacking packing = new DeltaPacking();
     private final ByteSink least = new ByteSink(ShortStrings.PADDING);
     private final ByteSink greatest = new ByteSink(ShortStrings.PADDING);
-    private ByteSink value = new ByteSink(ShortStrings.PADDING);
-    private ByteSink before = new ByteSink(ShortStrings.PADDING);
-    private boolean isAscii;
     private boolean settled;
 
     /** Over the first page: the values above the one before, less five times the others. */
@@ -157,48 +174,90 @@ sealed interface ColumnValues {
     @Override
     public int add(long range, byte[] text) {
       int start = (int) (range >>> Integer.SIZE);
-      int end = (int) range;
-      ByteSink free = before;
-      before = value;
-      value = free;
-      value.clear();
-      ShortStrings.append(text, start, end - start, value);
-      int shared = sharedWith(before);
-      isAscii = OutputLimits.isPrintableAscii(text, isAscii ? start + shared : start, end);
-      if (!isAscii) {
-        requireUtf8(text, start, end);
-      }
-      if (sharedWithLeast < 0 || shared <= sharedWithLeast) {
-        sharedWithLeast = widen(least, sharedWithLeast < 0, -1);
-      }
-      if (sharedWithGreatest < 0 || shared <= sharedWithGreatest) {
-        sharedWithGreatest = widen(greatest, sharedWithGreatest < 0, 1);
-      }
-      int rest = end - start - shared;
-      if (!settled) {
-        ascents += compareWith(before) > 0 ? 1 : -5;
-      }
-      ShortStrings.append(text, start + shared, rest, suffixes);
-      return prefixLengths.add(shared, text) + suffixLengths.add(rest, text) + rest;
+      ShortStrings.append(text, start, (int) range - start, batch);
+      starts[++uncoded + 1] = batch.length();
+      return Math.max(uncoded - BATCH_VALUES, batch.length() - BATCH_BYTES) < 0 ? 0 : codeBatch();
     }
 
-    /** Makes the value a bound if it lies on that side of it. Returns what the two then share. */
-    private int widen(ByteSink bound, boolean isFirst, int side) {
-      if (isFirst || Integer.signum(compareWith(bound)) == side) {
+    /** Returns the memory that its values now need. */
+    private int codeBatch() {
+      if (prefixLengths.length < count + uncoded) {
+        prefixLengths = Arrays.copyOf(prefixLengths, 2 * count + uncoded);
+        suffixLengths = Arrays.copyOf(suffixLengths, prefixLengths.length);
+      }
+      byte[] text = batch.array();
+      if (!OutputLimits.isPrintableAscii(text, starts[1], batch.length())) {
+        for (int value = 1; value <= uncoded; value++) {
+          requireUtf8(text, starts[value], starts[value + 1]);
+        }
+      }
+      for (int value = 1; !settled && value <= uncoded; value++) {
+        ascents +=
+            Arrays.compareUnsigned(
+                        text,
+                        starts[value],
+                        starts[value + 1],
+                        text,
+                        starts[value - 1],
+                        starts[value])
+                    > 0
+                ? 1
+                : -5;
+      }
+      int bytes = 2 * Long.BYTES * uncoded - suffixes.length();
+      frontCode(text);
+      widenBounds();
+      int last = batch.length() - starts[uncoded];
+      System.arraycopy(text, starts[uncoded], text, 0, last);
+      keep(last);
+      count += uncoded;
+      uncoded = 0;
+      return bytes + suffixes.length();
+    }
+
+    private void keep(int lastLength) {
+      batch.truncate(lastLength);
+      starts[1] = lastLength;
+    }
+
+    private void frontCode(byte[] text) {
+      for (int i = 0; i < uncoded; i++) {
+        int start = starts[i + 1];
+        int length = starts[i + 2] - start;
+        int shared =
+            ShortStrings.shared(text, starts[i], text, start, Math.min(length, start - starts[i]));
+        prefixLengths[count + i] = shared;
+        suffixLengths[count + i] = length - shared;
+        ShortStrings.append(text, start + shared, length - shared, suffixes);
+      }
+    }
+
+    private void widenBounds() {
+      for (int value = 1; value <= uncoded; value++) {
+        long shared = prefixLengths[count + value - 1];
+        if (sharedWithLeast < 0 || shared <= sharedWithLeast) {
+          sharedWithLeast = widen(least, value, sharedWithLeast < 0, -1);
+        }
+        if (sharedWithGreatest < 0 || shared <= sharedWithGreatest) {
+          sharedWithGreatest = widen(greatest, value, sharedWithGreatest < 0, 1);
+        }
+      }
+    }
+
+    /** Makes a value a bound if it lies on that side of it. Returns what the two then share. */
+    private int widen(ByteSink bound, int value, boolean isFirst, int side) {
+      byte[] text = batch.array();
+      int start = starts[value];
+      int end = starts[value + 1];
+      if (isFirst
+          || Integer.signum(
+                  Arrays.compareUnsigned(text, start, end, bound.array(), 0, bound.length()))
+              == side) {
         bound.clear();
-        ShortStrings.append(value.array(), 0, value.length(), bound);
+        ShortStrings.append(text, start, end - start, bound);
       }
-      return sharedWith(bound);
-    }
-
-    private int compareWith(ByteSink other) {
-      return Arrays.compareUnsigned(
-          value.array(), 0, value.length(), other.array(), 0, other.length());
-    }
-
-    private int sharedWith(ByteSink other) {
       return ShortStrings.shared(
-          value.array(), 0, other.array(), 0, Math.min(value.length(), other.length()));
+          text, start, bound.array(), 0, Math.min(end - start, bound.length()));
     }
 
     /** Other readers refuse a whole column of strings if one is not UTF-8. */
@@ -214,30 +273,30 @@ sealed interface ColumnValues {
 
     @Override
     public void writePage(ByteSink page) {
+      codeBatch();
       settled = true;
       if (encoding() == Encoding.PLAIN) {
         spellOut(page);
       } else {
-        prefixLengths.writePage(page);
-        suffixLengths.writePage(page);
+        packing.write(prefixLengths, count, Integer.SIZE, page);
+        packing.write(suffixLengths, count, Integer.SIZE, page);
         page.write(suffixes.array(), 0, suffixes.length());
       }
       suffixes.clear();
-      value.clear();
+      count = 0;
+      keep(0);
     }
 
     private void spellOut(ByteSink page) {
-      for (int i = 0, last = 0, suffix = 0; i < prefixLengths.count; i++) {
-        int shared = (int) prefixLengths.values[i];
-        int rest = (int) suffixLengths.values[i];
+      for (int i = 0, last = 0, suffix = 0; i < count; i++) {
+        int shared = (int) prefixLengths[i];
+        int rest = (int) suffixLengths[i];
         page.writeInt(Integer.reverseBytes(shared + rest));
         page.write(page.array(), last, shared);
         last = page.length() - shared;
         page.write(suffixes.array(), suffix, rest);
         suffix += rest;
       }
-      prefixLengths.count = 0;
-      suffixLengths.count = 0;
     }
 
     @Override

@@ -122,16 +122,24 @@ public final class ParquetResults implements ColumnFormat {
 
     @Override
     public void add(long[] numbers, byte[] text, int fields) throws IOException {
-      long bytes = 0;
-      for (int column = 0; column < writers.length; column++) {
-        if (column < scalars) {
-          writers[column].add(numbers[column], text);
-        } else {
-          writers[column].addList(numbers, column, fields, text);
-        }
-        bytes += writers[column].storedBytes();
+      boolean endedPage = false;
+      for (int column = 0; column < scalars; column++) {
+        endedPage |= writers[column].add(numbers[column], text);
+      }
+      if (scalars < writers.length) {
+        endedPage |= writers[scalars].addList(numbers, scalars, fields, text);
       }
       rows++;
+      if (endedPage) {
+        endRowGroupIfFull();
+      }
+    }
+
+    private void endRowGroupIfFull() throws IOException {
+      long bytes = 0;
+      for (ColumnChunkWriter writer : writers) {
+        bytes += writer.storedBytes();
+      }
       if (bytes >= ROW_GROUP_BYTES) {
         endRowGroup();
       }
