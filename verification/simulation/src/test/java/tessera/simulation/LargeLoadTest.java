@@ -109,7 +109,7 @@ class LargeLoadTest {
             new Observer() {
               @Override
               public void sent(Machine from, Machine to, ByteBuffer frame) {
-                if (LoadSteps.begins(cluster, from, to, frame) && ++steps == 3) {
+                if (LoadSteps.begins(cluster, from, to, frame) && ++steps == 2) {
                   Machine victim = cluster.workers().get(WORKERS / 2);
                   cluster.world().eventQueue().after(10 * MILLISECOND, victim::cutPower);
                 }

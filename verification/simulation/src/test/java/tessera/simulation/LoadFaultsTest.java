@@ -89,7 +89,8 @@ class LoadFaultsTest {
 
   @Test
   void loadedEventCountsTheTimeOfEveryEpoch() {
-    SingleJobRun.Ending ending = run("", WORKERS, 10, cluster -> cluster.workers().get(2).kill());
+    SingleJobRun.Ending ending =
+        run("", WORKERS, /* step= */ 5, /* seed= */ 10, cluster -> cluster.workers().get(2).kill());
 
     assertThat(ending.events()).anyMatch(event -> event.kind().equals("fault"));
     double seconds = Double.parseDouble(loadedIn(ending).get("seconds").orElseThrow());
@@ -130,7 +131,7 @@ class LoadFaultsTest {
   private void inEveryStep(String options, Consumer<Cluster> fault, IntSupplier mostParsed) {
     long links = linksOf(run(options, WORKERS, 0, _ -> {}));
     int all = steps;
-    assertThat(all).isGreaterThan(5);
+    assertThat(all).isGreaterThan(3);
     for (int step = 1; step <= all; step++) {
       assertThat(linksOf(run(options, WORKERS, step, fault))).as("step %d", step).isEqualTo(links);
       assertThat(parsed).as("step %d", step).isLessThanOrEqualTo(mostParsed.getAsInt());
@@ -139,6 +140,11 @@ class LoadFaultsTest {
 
   /** Strikes soon after a step of the load is ordered, or well into it if that reads the input. */
   private SingleJobRun.Ending run(String options, int workers, int step, Consumer<Cluster> fault) {
+    return run(options, workers, step, step, fault);
+  }
+
+  private SingleJobRun.Ending run(
+      String options, int workers, int step, long seed, Consumer<Cluster> fault) {
     parsed = 0;
     steps = 0;
     parsedOn.clear();
@@ -147,7 +153,7 @@ class LoadFaultsTest {
         .run(
             workers,
             0,
-            step,
+            seed,
             stage -> {
               Cluster cluster = stage.cluster();
               world = cluster.world();
@@ -157,7 +163,7 @@ class LoadFaultsTest {
                     @Override
                     public void sent(Machine from, Machine to, ByteBuffer frame) {
                       if (LoadSteps.begins(cluster, from, to, frame) && ++steps == step) {
-                        long delay = step == 3 ? 2 * SECOND : MILLISECOND;
+                        long delay = step == 2 ? 2 * SECOND : MILLISECOND;
                         world.eventQueue().after(delay, () -> fault.accept(cluster));
                       }
                     }

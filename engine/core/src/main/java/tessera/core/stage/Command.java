@@ -14,11 +14,14 @@ sealed interface Command {
   /** Report the results that you hold of one stage. */
   record Refresh(long stage) implements Command {}
 
-  /** Keep a decision. */
-  record Keep(long key, byte[] value) implements Command {}
+  /** Keep these decisions, and then do the encoded command. */
+  record Keep(List<Decision> decisions, byte[] then) implements Command {}
 
-  /** Run the tasks of your {@link Backlog.Share}, help others, and report the new results. */
-  record Run(List<Part> parts) implements Command {}
+  /**
+   * Run the tasks of your {@link Backlog.Share}, help others, and report the new results, with
+   * those of their summaries that are shorter than this.
+   */
+  record Run(List<Part> parts, int summaryBytes) implements Command {}
 
   /** Report the summaries of the tasks that you alone are told. */
   record Summarise(long stage) implements Command {}
@@ -38,7 +41,8 @@ sealed interface Command {
   /** A value that so many workers keep. */
   record Decision(long key, byte[] value, int keepers) {}
 
-  record Summary(int task, byte[] bytes) {}
+  /** Of the result that has this digest. */
+  record Summary(int task, long digest, byte[] bytes) {}
 
   /** A task that a worker has been running since an earlier epoch. */
   record Begun(long stage, int task, int worker) {}
@@ -48,13 +52,11 @@ sealed interface Command {
       List<Holding> holdings,
       List<Decision> decisions,
       List<Summary> summaries,
-      List<Begun> begun,
-      boolean roomForCopies,
-      int recoveries) {
+      List<Begun> begun) {
     static final Report EMPTY = of(List.of());
 
     static Report of(List<Holding> holdings) {
-      return new Report(holdings, List.of(), List.of(), List.of(), true, 0);
+      return new Report(holdings, List.of(), List.of(), List.of());
     }
 
     Report with(Report other) {
@@ -69,9 +71,7 @@ sealed interface Command {
           both(holdings, other.holdings),
           List.copyOf(distinct.values()),
           both(summaries, other.summaries),
-          both(begun, other.begun),
-          roomForCopies && other.roomForCopies,
-          Math.max(recoveries, other.recoveries));
+          both(begun, other.begun));
     }
 
     private static <T> List<T> both(List<T> one, List<T> other) {

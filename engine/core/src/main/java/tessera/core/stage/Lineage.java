@@ -23,7 +23,7 @@ import tessera.protocol.Placement;
  */
 final class Lineage {
   /** What to tell the workers. */
-  record Wave(Command.Run command, Map<Integer, byte[]> shares) {}
+  record Wave(List<Command.Part> parts, Map<Integer, byte[]> shares) {}
 
   /** The tasks of one stage that must run, or have their results copied. */
   private static final class Missing {
@@ -148,8 +148,7 @@ final class Lineage {
               .toList();
       parts.add(new Command.Part(stage.identity(), stage.kind, stage.command, inputs));
     }
-    return Optional.of(
-        new Wave(new Command.Run(parts), Backlog.shares(entries, offers, placement)));
+    return Optional.of(new Wave(parts, Backlog.shares(entries, offers, placement)));
   }
 
   /** Who is offered each of some ascending tasks. */

@@ -51,6 +51,11 @@ final class Results {
         .orElseThrow(() -> new IllegalStateException("the result of task " + task + " is gone"));
   }
 
+  Command.Summary summaryOf(long stage, int task) {
+    Block summary = get(stage, task).summary();
+    return new Command.Summary(task, summary.tag(), summary.bytes().read(new byte[0]));
+  }
+
   synchronized void put(long stage, int task, Result result) {
     byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).put(task, result);
   }

@@ -36,6 +36,7 @@ final class RunStep implements Step {
   private static final int TEMPORARY_HEAP_FRACTION = 6;
 
   private final List<Command.Part> parts;
+  private final int summaryBytes;
   private final List<Work> works;
   private final Backlog backlog;
   private final LiveTasks liveTasks;
@@ -56,6 +57,7 @@ final class RunStep implements Step {
 
   RunStep(
       List<Command.Part> parts,
+      int summaryBytes,
       List<Work> works,
       Backlog backlog,
       LiveTasks liveTasks,
@@ -64,6 +66,7 @@ final class RunStep implements Step {
       Placement.Machine machine,
       int worker) {
     this.parts = parts;
+    this.summaryBytes = summaryBytes;
     this.works = works;
     this.backlog = backlog;
     this.liveTasks = liveTasks;
@@ -121,7 +124,16 @@ final class RunStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) {
     costs.log(parts.getFirst().kind());
-    return Wire.encode(Command.Report.class, Command.Report.of(List.copyOf(made)));
+    List<Command.Summary> summaries =
+        made.stream()
+            .filter(
+                each ->
+                    each.stage() == parts.getFirst().stage() && each.summaryBytes() < summaryBytes)
+            .map(each -> results.summaryOf(each.stage(), each.task()))
+            .toList();
+    return Wire.encode(
+        Command.Report.class,
+        new Command.Report(List.copyOf(made), List.of(), summaries, List.of()));
   }
 
   @Override

@@ -38,19 +38,6 @@ public final class StageRunner {
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
   private final Map<Long, byte[]> decisions = new TreeMap<>();
 
-  private boolean hasRun;
-
-  /** Whether an earlier epoch ran tasks here, and this one has yet to. */
-  private boolean resumed;
-
-  /** Whether the last command began such an epoch's first tasks. */
-  private boolean recovering;
-
-  /**
-   * How many such epochs outlived that step. Workers that go together end several epochs at once.
-   */
-  private int recoveries;
-
   public StageRunner(LocalFiles files) {
     this.files = files;
     results = new Results(files);
@@ -73,18 +60,12 @@ public final class StageRunner {
 
   /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    Command command = Wire.decode(Command.class, common);
-    recoveries += recovering && !(command instanceof Command.Survey) ? 1 : 0;
-    recovering = false;
-    return switch (command) {
+    return switch (Wire.decode(Command.class, common)) {
       case Command.Survey _ -> {
         List<Command.Decision> kept = new ArrayList<>();
         decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
         List<Command.Begun> begun = live.survey(worker);
-        resumed = hasRun;
-        boolean room = files.freeBytes() / 2 > diskBytes() + heapBytes();
-        yield reporting(
-            new Command.Report(results.holdings(worker), kept, List.of(), begun, room, recoveries));
+        yield reporting(new Command.Report(results.holdings(worker), kept, List.of(), begun));
       }
       case Command.Refresh(long stage) ->
           reporting(
@@ -92,11 +73,11 @@ public final class StageRunner {
                   results.holdings(worker).stream()
                       .filter(each -> each.stage() == stage)
                       .toList()));
-      case Command.Keep(long key, byte[] value) -> {
-        decisions.put(key, value);
-        yield reporting(Command.Report.EMPTY);
+      case Command.Keep(List<Command.Decision> kept, byte[] then) -> {
+        kept.forEach(each -> decisions.put(each.key(), each.value()));
+        yield step(placement, worker, then, own);
       }
-      case Command.Run(List<Command.Part> parts) -> {
+      case Command.Run(List<Command.Part> parts, int summaryBytes) -> {
         Placement.Machine machine = placement.machines().get(worker);
         List<Work> works =
             parts.stream()
@@ -106,17 +87,15 @@ public final class StageRunner {
             parts.stream()
                 .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
                 .toList();
-        recovering = resumed;
-        resumed = false;
-        hasRun = true;
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);
-        yield new RunStep(parts, works, backlog, live, results, files, machine, worker);
+        yield new RunStep(
+            parts, summaryBytes, works, backlog, live, results, files, machine, worker);
       }
       case Command.Summarise(long stage) -> {
         int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
         List<Command.Summary> summaries =
-            Arrays.stream(tasks).mapToObj(task -> summaryOf(stage, task)).toList();
-        yield reporting(new Command.Report(List.of(), List.of(), summaries, List.of(), true, 0));
+            Arrays.stream(tasks).mapToObj(task -> results.summaryOf(stage, task)).toList();
+        yield reporting(new Command.Report(List.of(), List.of(), summaries, List.of()));
       }
       case Command.OfStore(String prefix) ->
           store
@@ -192,10 +171,6 @@ public final class StageRunner {
 
   private BiFunction<byte[], Placement.Machine, Work> definitionOf(String kind) {
     return Objects.requireNonNull(kinds.get(kind), kind);
-  }
-
-  private Command.Summary summaryOf(long stage, int task) {
-    return new Command.Summary(task, results.get(stage, task).summary().bytes().read(new byte[0]));
   }
 
   private static Step reporting(Command.Report own) {

@@ -7,6 +7,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
@@ -44,14 +46,10 @@ public final class Stages {
   private final Holdings holdings = new Holdings();
   private final StoredResults stored;
   private final boolean resumed;
-  private final boolean roomForCopies;
-
-  /** Whether this epoch has had to make up for a fault. */
-  private boolean recovering;
-
-  private final int earlierRecoveries;
-
   private final Map<Long, Command.Decision> decisions = new HashMap<>();
+
+  /** They go with the next command, since even an empty step takes long on a large cluster. */
+  private final List<Command.Decision> unsent = new ArrayList<>();
 
   /** The stages that this epoch has asked for, and all that they read. */
   private final Map<Long, Stage> used = new TreeMap<>();
@@ -64,8 +62,6 @@ public final class Stages {
     holdings.addAll(held.holdings());
     held.begun().forEach(holdings::addBegun);
     resumed = !held.holdings().isEmpty();
-    roomForCopies = held.roomForCopies();
-    earlierRecoveries = held.recoveries();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =
         Comparator.comparingInt(Command.Decision::keepers)
@@ -90,9 +86,9 @@ public final class Stages {
   }
 
   /**
-   * Returns a part of the load's plan. It is computed once, and every worker keeps it, so later
-   * epochs get the same value without computing it, as long as any worker or the job's store has
-   * it. It must not hold a worker's number, and takes a few megabytes at most.
+   * Returns a part of the load's plan. It is computed once, and every worker keeps it from the next
+   * step on, so later epochs get the same value without computing it, as long as any worker or the
+   * job's store has it. It must not hold a worker's number, and takes a few megabytes at most.
    *
    * @param key a hash of all that would make an earlier value wrong, such as a stage's identity
    */
@@ -104,8 +100,8 @@ public final class Stages {
     Command.Decision known = decisions.get(id);
     byte[] value = known == null ? Wire.encode(type, decider.decide()) : known.value();
     if (known == null || known.keepers() < placement().workers()) {
-      run(new Command.Keep(id, value), Map.of());
-      decisions.put(id, new Command.Decision(id, value, placement().workers()));
+      unsent.add(new Command.Decision(id, value, placement().workers()));
+      decisions.put(id, unsent.getLast());
     }
     if (known == null) {
       stored.uploadPlan(decisions.values());
@@ -135,36 +131,15 @@ public final class Stages {
     }
   }
 
-  /**
-   * From the job's second recovery on, and if the disks have ample room, has a second worker hold
-   * each result that exists, unless the job's store is to have it. The next death then costs a
-   * copy, and not the result's whole lineage. Copying costs less than one such recovery, but a job
-   * with a single fault would gain nothing.
-   */
-  public void replicateUnderChurn(Stage stage) {
-    int workers = placement().workers();
-    if (replicates() && !stored.isStored(stage)) {
-      run(
-          lineage ->
-              lineage.wantAt(
-                  stage,
-                  task ->
-                      holdings
-                          .soleHolder(stage, task)
-                          .map(holder -> (holder + 1 + task % (workers - 1)) % workers)
-                          .orElse(NOBODY)));
-    }
-  }
-
   /** Learns which results workers have {@linkplain StageRunner#put put}, and has those stored. */
   public void refresh(Stage stage) {
     holdings.addAll(run(new Command.Refresh(stage.identity()), Map.of()).holdings());
     run(_ -> {}, stage);
   }
 
-  /** The results that are nowhere, but would be stored or replicated if a worker had them. */
+  /** The results that are nowhere, but would be stored if a worker had them. */
   public int[] wantedForCopies(Stage stage) {
-    return IntStream.range(0, replicates() || stored.isStored(stage) ? stage.tasks() : 0)
+    return IntStream.range(0, stored.isStored(stage) ? stage.tasks() : 0)
         .filter(task -> holdings.of(stage, task).isEmpty() && !stored.has(stage, task))
         .toArray();
   }
@@ -181,21 +156,39 @@ public final class Stages {
 
   /** The same in the order of the tasks, without holding them all at once. */
   public void forEachSummary(Stage stage, ObjIntConsumer<byte[]> visitor) {
-    require(stage);
-    for (int task = 0; task < stage.tasks(); ) {
-      Map<Integer, IntStream.Builder> byHolder = new TreeMap<>();
-      for (long bytes = 0; task < stage.tasks() && bytes < MAX_SUMMARY_BYTES; task++) {
+    List<Command.Summary> reported =
+        run(
+            lineage -> lineage.want(stage, IntStream.range(0, stage.tasks())),
+            Optional.of(stage),
+            stage);
+    Map<Integer, byte[]> known = new HashMap<>();
+    reported.stream()
+        .filter(each -> each.digest() == holdings.of(stage, each.task()).orElseThrow().digest())
+        .forEach(each -> known.put(each.task(), each.bytes()));
+    for (int task = 0; task < stage.tasks(); task++) {
+      if (!known.containsKey(task)) {
+        fetchSummaries(stage, task, known);
+      }
+      visitor.accept(Objects.requireNonNull(known.remove(task)), task);
+    }
+  }
+
+  private void fetchSummaries(Stage stage, int first, Map<Integer, byte[]> known) {
+    Map<Integer, IntStream.Builder> byHolder = new TreeMap<>();
+    long bytes = 0;
+    for (int task = first; task < stage.tasks() && bytes < MAX_SUMMARY_BYTES; task++) {
+      if (!known.containsKey(task)) {
         Holding held = holdings.of(stage, task).orElseThrow();
         byHolder.computeIfAbsent(held.worker(), _ -> IntStream.builder()).add(task);
         bytes += held.summaryBytes() + Long.BYTES;
       }
-      Map<Integer, byte[]> own = new TreeMap<>();
-      byHolder.forEach(
-          (worker, tasks) -> own.put(worker, Wire.encode(int[].class, tasks.build().toArray())));
-      run(new Command.Summarise(stage.identity()), own).summaries().stream()
-          .sorted(Comparator.comparingInt(Command.Summary::task))
-          .forEach(summary -> visitor.accept(summary.bytes(), summary.task()));
     }
+    Map<Integer, byte[]> own = new TreeMap<>();
+    byHolder.forEach(
+        (worker, tasks) -> own.put(worker, Wire.encode(int[].class, tasks.build().toArray())));
+    run(new Command.Summarise(stage.identity()), own)
+        .summaries()
+        .forEach(each -> known.put(each.task(), each.bytes()));
   }
 
   /** For each task, a worker that holds its result in this epoch, or {@link #NOBODY}. */
@@ -255,12 +248,6 @@ public final class Stages {
     }
   }
 
-  private boolean replicates() {
-    return earlierRecoveries + (recovering ? 1 : 0) >= 2
-        && roomForCopies
-        && placement().workers() > 1;
-  }
-
   private void drop(LongPredicate which) {
     long[] stages = holdings.stages().stream().mapToLong(Long::longValue).filter(which).toArray();
     if (stages.length > 0) {
@@ -275,26 +262,44 @@ public final class Stages {
   }
 
   private void run(Consumer<Lineage> wanting, Stage... stages) {
+    run(wanting, Optional.empty(), stages);
+  }
+
+  /** Returns the summaries of those tasks of one stage that it ran, if they are short. */
+  private List<Command.Summary> run(
+      Consumer<Lineage> wanting, Optional<Stage> summarised, Stage... stages) {
     Lineage lineage = lineage(stages);
     wanting.accept(lineage);
     if (!lineage.downloads().isEmpty()) {
       stored.download(lineage.downloads());
-      run(wanting, stages);
-      return;
+      return run(wanting, summarised, stages);
     }
     // An epoch may have ended between a task and its upload.
     stored.upload(used.values());
+    List<Command.Summary> summaries = List.of();
     for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
-      recovering = resumed;
-      steps.doing(wave.get().command().parts().getFirst().kind());
-      List<Holding> made = run(wave.get().command(), wave.get().shares()).holdings();
-      holdings.addAll(made);
-      steps.progressed(made.size());
+      List<Command.Part> parts = wave.get().parts();
+      steps.doing(parts.getFirst().kind());
+      int summaryBytes =
+          summarised
+              .filter(stage -> stage.identity() == parts.getFirst().stage())
+              .map(stage -> MAX_SUMMARY_BYTES / stage.tasks())
+              .orElse(0);
+      Command.Report made = run(new Command.Run(parts, summaryBytes), wave.get().shares());
+      holdings.addAll(made.holdings());
+      summaries = made.summaries();
+      steps.progressed(made.holdings().size());
       stored.upload(used.values());
     }
+    return summaries;
   }
 
   private Command.Report run(Command command, Map<Integer, byte[]> own) {
-    return Wire.decode(Command.Report.class, steps.run(Wire.encode(Command.class, command), own));
+    byte[] encoded = Wire.encode(Command.class, command);
+    if (!unsent.isEmpty()) {
+      encoded = Wire.encode(Command.class, new Command.Keep(unsent, encoded));
+      unsent.clear();
+    }
+    return Wire.decode(Command.Report.class, steps.run(encoded, own));
   }
 }

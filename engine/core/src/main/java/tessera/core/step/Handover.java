@@ -26,6 +26,11 @@ public record Handover(
     private static final long serialVersionUID = 1;
   }
 
+  /** Whether any member may go, so that the next owners only keep copies. */
+  public boolean isSpare() {
+    return leaving.length == placement.workers();
+  }
+
   /** The partitions that this worker is to adopt, ascending. */
   public int[] adopted() {
     return IntStream.range(0, nextOwners.length)

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
@@ -225,14 +224,14 @@ class StagesTest {
   @Test
   void decisionIsMadeOnceAndReachesNewcomers() throws IOException {
     List<StageRunner> workers = workers(3);
-    epoch(workers.subList(0, 1)).decide("cut", 7, Integer.class, () -> 1);
+    decide(workers.subList(0, 1), 7, 1);
 
-    assertThat(epoch(workers.subList(0, 2)).decide("cut", 7, Integer.class, () -> 2)).isEqualTo(1);
-    assertThat(epoch(workers.subList(1, 2)).decide("cut", 7, Integer.class, () -> 3)).isEqualTo(1);
-    assertThat(epoch(workers.subList(1, 2)).decide("cut", 8, Integer.class, () -> 4)).isEqualTo(4);
+    assertThat(decide(workers.subList(0, 2), 7, 2)).isEqualTo(1);
+    assertThat(decide(workers.subList(1, 2), 7, 3)).isEqualTo(1);
+    assertThat(decide(workers.subList(1, 2), 8, 4)).isEqualTo(4);
 
-    epoch(workers.subList(2, 3)).decide("cut", 7, Integer.class, () -> 5);
-    assertThat(epoch(workers).decide("cut", 7, Integer.class, () -> 6)).as("of most").isEqualTo(1);
+    decide(workers.subList(2, 3), 7, 5);
+    assertThat(decide(workers, 7, 6)).as("of most").isEqualTo(1);
   }
 
   @Test
@@ -364,35 +363,12 @@ class StagesTest {
     assertThat(steps.clock).hasValue(0);
   }
 
-  @Test
-  void fromTheThirdDeathOnReplicatedResultsAreNotComputedAgain() {
-    List<StageRunner> workers = workers(6);
-    List<Boolean> computed = new ArrayList<>();
-    for (int deaths = 0; deaths < 5; deaths++) {
-      Stages stages = epoch(workers.subList(deaths, 6));
-      assertThat(sums(stages)).isEqualTo(SUMS);
-      stages.replicateUnderChurn(SUM);
-      computed.add(!ran.isEmpty());
-    }
-
-    assertThat(computed).containsExactly(true, true, true, false, false);
-  }
-
-  @Test
-  void workersThatGoTogetherAreOneRecovery() {
-    List<StageRunner> workers = workers(6);
-    sums(epoch(workers));
-    for (int deaths = 1; deaths < 3; deaths++) {
-      epoch(workers.subList(deaths, 6)).require(MAP);
-    }
-    ThreadedWorkers steps = inTurn(workers.subList(3, 6));
-    Stages stages = new Stages(steps);
-    assertThat(sums(stages)).isEqualTo(SUMS);
-    int before = steps.steps;
-
-    stages.replicateUnderChurn(SUM);
-
-    assertThat(steps.steps).isEqualTo(before);
+  /** A decision reaches the workers with the next step. */
+  private int decide(List<StageRunner> workers, long key, int proposed) throws IOException {
+    Stages stages = epoch(workers);
+    int decided = stages.decide("cut", key, Integer.class, () -> proposed);
+    stages.refresh(MAP);
+    return decided;
   }
 
   /** The task waits until it is interrupted, or is given a permit. */

@@ -272,7 +272,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       }
     }
     // Adopting may move other groups to the disk, so it must not run beside their rounds.
-    if (complete && local().groups().isEmpty()) {
+    if (complete && !handover.isSpare() && local().groups().isEmpty()) {
       adoptResults(adopted, threads);
     }
     return true;

@@ -377,6 +377,10 @@ final class Loader {
     if (!held.isComplete()) {
       steps.onOwners();
       if (held.missing().length > 0) {
+        // The survey may have written files, but not in the first epoch of a first load.
+        if (stages.isResumed() || finalRows.isEmpty()) {
+          stages.refresh(files);
+        }
         fetch(held.missing(), files, layout.partitioning, rows);
       }
       steps.doing(LAYING_OUT);
@@ -401,7 +405,6 @@ final class Loader {
     BitSet missing = new BitSet();
     Arrays.stream(partitions).forEach(missing::set);
     IntUnaryOperator owners = each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY;
-    stages.refresh(files);
     stages.place(files, owners);
     int[] holders = stages.holders(files);
     Arrays.stream(partitions)
@@ -416,8 +419,7 @@ final class Loader {
 
   /** If the job has a store, has the files written that it lacks. Says whether there were any. */
   private boolean storeFiles(Stage files) {
-    int[] wanted =
-        keepsRows(input) || steps.store().isEmpty() ? new int[0] : stages.wantedForCopies(files);
+    int[] wanted = keepsRows(input) ? new int[0] : stages.wantedForCopies(files);
     if (wanted.length > 0) {
       steps.doing(WRITING_FILES);
       run(new Command.WriteFiles(wanted));

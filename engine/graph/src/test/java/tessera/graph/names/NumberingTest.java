@@ -155,7 +155,7 @@ class NumberingTest {
   }
 
   @Test
-  void twoDeathsCostTheDeadWorkersSplitsAndLaterOnesFindCopies() throws IOException {
+  void everyDeathCostsOnlyTheDeadWorkersSplits() throws IOException {
     addCrawl(30_000);
     write("edges", edges, 30);
     heapBytes = 2 << 20;
@@ -164,9 +164,7 @@ class NumberingTest {
     for (int death = 1; workers.size() > 1; death++) {
       long lost = workers.remove(random.nextInt(workers.size())).edgesRead;
       assertThat(lost).isPositive();
-      assertThat(edgesReadIn(Optional.of(loaded)))
-          .as("death %d", death)
-          .isEqualTo(death <= 2 ? lost : 0);
+      assertThat(edgesReadIn(Optional.of(loaded))).as("death %d", death).isEqualTo(lost);
     }
   }
 

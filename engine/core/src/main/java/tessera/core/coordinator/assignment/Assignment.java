@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.api.Partitioner;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.step.InputTable;
@@ -142,6 +143,23 @@ public final class Assignment {
     int[] owners = survivingOwners(before, members);
     evenOut(owners, members.stream().mapToDouble(weight).toArray());
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
+  }
+
+  /** For each partition, a member other than its owner. It seldom changes when other members do. */
+  public static int[] understudies(Owners present) {
+    long[] seeds =
+        present.members().stream()
+            .mapToLong(each -> Partitioner.mix(each.name().hashCode()))
+            .toArray();
+    return IntStream.range(0, present.owners().length)
+        .map(
+            partition ->
+                IntStream.range(0, seeds.length)
+                    .filter(each -> each != present.owners()[partition])
+                    .boxed()
+                    .max(Comparator.comparingLong(each -> Partitioner.mix(seeds[each] + partition)))
+                    .orElse(0))
+        .toArray();
   }
 
   /** Consecutive partitions for each worker, in equal numbers. */

@@ -8,12 +8,18 @@ final class Experience {
   /** Deaths that follow each other so closely are one loss. */
   private static final int BURST_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** Losses are frequent if recoveries take over this fraction of the time. */
+  private static final int RECOVERING_FRACTION = 4;
+
   private final TickClock clock;
   private final long begunTick;
   private boolean ownersHaveBegun;
   private long ownersTicks;
   private int losses;
   private long lastDeathTick = -BURST_TICKS;
+
+  /** A guess, until there has been one after the load. */
+  private double recoveryTicks = 5.0 * Ticks.PER_SECOND;
 
   Experience(TickClock clock) {
     this.clock = clock;
@@ -51,5 +57,14 @@ final class Experience {
   double secondsWorthSaving(double checkpointSeconds) {
     double age = (double) (clock.now() - begunTick) / Ticks.PER_SECOND;
     return losses < 2 ? Double.POSITIVE_INFINITY : Math.sqrt(checkpointSeconds * age / losses);
+  }
+
+  void reloaded(double ticks) {
+    recoveryTicks = Math.max(recoveryTicks, ticks);
+  }
+
+  boolean areLossesFrequent() {
+    return losses >= 2
+        && RECOVERING_FRACTION * recoveryTicks * losses > (double) (clock.now() - begunTick);
   }
 }

@@ -3,6 +3,7 @@ package tessera.core.coordinator.job;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.health.HealthLedger;
@@ -115,6 +116,21 @@ final class Rebalancing {
   void restored() {
     restored = true;
     savedTick = now;
+    if (!loadsAll) {
+      next.experience.reloaded(setUpTicks);
+    }
+    // With a second copy of the loaded input, a recovery need not make the lost part again.
+    if (hasInputToFetch()
+        && metadata.spec().store().isEmpty()
+        && members.size() > 1
+        && next.experience.areLossesFrequent()
+        && !barrier.isPreparing()) {
+      barrier.prepare(
+          new EpochMessage.Prepare(
+              Assignment.understudies(metadata.owners.get().orElseThrow()),
+              IntStream.range(0, members.size()).toArray(),
+              /* loaded= */ true));
+    }
   }
 
   void ownersHaveBegun() {
