@@ -7,9 +7,10 @@ This page is written by journal/make-index.
 - [The shape of the API](decisions/api.md)
 - [What `--attach` may call a success](decisions/attach.md)
 - [Backups](decisions/backups.md)
+- [Updates and fetches in batches](decisions/batched-tables.md)
 - [Changes in place of totals](decisions/changes-in-place-of-totals.md)
-- [Checkpoints as differences](decisions/checkpoint-differences.md)
 - [Giving a checkpoint the processor first](decisions/checkpoint-first.md)
+- [A checkpoint beside its floor](decisions/checkpoint-timeline.md)
 - [Bounding what a client can make a server hold](decisions/client-limits.md)
 - [How a client finds the leader](decisions/client.md)
 - [Components and paths on deep graphs](decisions/components-and-paths.md)
@@ -25,6 +26,7 @@ This page is written by journal/make-index.
 - [The edge layout](decisions/edge-layout.md)
 - [A file system has a recorded identity, and an input is listed once](decisions/file-system-identity.md)
 - [Five voters in place of the witness](decisions/five-voters.md)
+- [Formulas, compiled onto `sendAlong`](decisions/formulas.md)
 - [Serving the whole URLFrontier API](decisions/frontier-api.md)
 - [How the frontier lays out 100M URLs](decisions/frontier-layout.md)
 - [Frontier commands that arrive twice, or are answered late](decisions/frontier-retries.md)
@@ -58,11 +60,13 @@ This page is written by journal/make-index.
 - [A controller that comes back with an old or empty disk](decisions/old-disks.md)
 - [One way to read input, and files for what does not fit](decisions/one-input-mechanism.md)
 - [One store for saved files](decisions/one-store.md)
+- [The output as tasks](decisions/output-as-tasks.md)
 - [Publishing that a deposed leader cannot disturb](decisions/output-commit.md)
 - [Cheaper output](decisions/output-format.md)
 - [Ownership of an output, held in the store](decisions/output-ownership.md)
 - [`--overwrite` removes only what a job wrote](decisions/overwrite.md)
 - [Parquet by column, and numbers by the JDK](decisions/parquet-output.md)
+- [Built partitions as files](decisions/partition-files.md)
 - [Plain updates, and the other operations on tables](decisions/plain-updates.md)
 - [Published tables](decisions/published-tables.md)
 - [Looking after saved data when its job is not running](decisions/re-replication.md)
@@ -70,6 +74,7 @@ This page is written by journal/make-index.
 - [Recovering after a power loss on a starved machine](decisions/recovery-after-power-loss.md)
 - [Relays: combining, and when to use them](decisions/relays.md)
 - [Releasing, and documents for outsiders](decisions/release.md)
+- [Heaps are reserved, and not lent](decisions/reserved-heaps.md)
 - [Rows, filters and groups in the edge readers](decisions/rows-and-filters.md)
 - [Saved graphs, and changes](decisions/saved-graphs.md)
 - [A serving job saves its parsed input](decisions/saved-input.md)
@@ -107,6 +112,7 @@ This page is written by journal/make-index.
 - [PageRank, k-means and churn of 6d8d5455 on 16 cores](measurements/6d8d5455-on-16-cores.md)
 - [An eighth of the target on real machines](measurements/an-eighth-of-the-target.md)
 - [The baseline](measurements/baseline.md)
+- [Tasks, shortcuts and moves on 144 real machines](measurements/beyond-128-workers.md)
 - [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
 - [Rereading the whole tree](measurements/code-review.md)
 - [What the fixes since 13fc7636 cost](measurements/cost-of-the-fixes.md)
@@ -123,6 +129,7 @@ This page is written by journal/make-index.
 ## Replaced decisions
 
 - [The bytes of a round](replaced/bytes-of-a-round.md)
+- [Checkpoints as differences](replaced/checkpoint-differences.md)
 - [A kernel that fills the heap](replaced/full-heap.md)
 - [Loading links, and keeping them through a death](replaced/graph-loading.md)
 - [Loading on uneven machines](replaced/loading-on-uneven-machines.md)

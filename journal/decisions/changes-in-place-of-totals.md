@@ -64,6 +64,21 @@ That is a proof, and it costs most of the gain where the tolerance is close to t
 A worker that was killed in round 8 left the rounded ranks bit-identical. **Where bytes are as cheap as on loopback, rounds take 5 to 22% longer.** Coding and decoding take 6 to 8 ns a value. Writing lengths a word at a time changed that by less than the noise.
 The code saves about 0.2 bytes a value over the widest of eight, which took 4.4 ns in a prototype. So by arithmetic it pays only where a byte costs over about 15 ns, over all its hops.
 
+## Making changes as cheap as whole values
+
+On 300M `sites` links between four loopback hosts, the code took 9% of what a round computes, and adding the last totals to the changes 7%. Clearing the table took 5%.
+
+| Option | Outcome |
+|---|---|
+| Clear and add a block at a time, while the kernel has it in the cache | No gain. **Wrong guess: that a block's internal links stay near it.** The first block already reaches the end of its partition |
+| **Copy the last totals in place of clearing** | Kept. The copy takes under half as long as the two passes did, beside the same kernel |
+| **The widest of eight for exact changes, on up to 128 workers** | Kept. Round 29 sends 6.6 MB in place of 5.6. Rounded values and larger clusters keep the Golomb code, so the counts for 600 machines stand |
+
+The two were timed by the clock only together. A round of `sites` took 123, 109 and 123 ms on four busy cores, against 175, 162 and 160 for 05501d78 in turn: 1.3 to 1.5 times as fast, against an aim of 1.5.
+Rounds of `crawl`, `web` and `rmat` are [no longer slower](checkpoint-timeline.md#against-05501d78).
+
+The last round takes about twice as long as the others here, and sends four times the bytes, since it alone serves the sinks. On a slow network it follows those bytes.
+
 ## What is left
 
 - Time the two codes in alternate rounds on a real network. The widest of eight may well be the better one for changes too.

@@ -14,7 +14,7 @@ the checkpoint and the next round share one core, so each takes about as long as
 | **The next round waits only while the processors are busy** | **1.50, 1.68, 1.72** | Kept (85c7e5d0) |
 | Change the threads' priorities with `nice` | Not built | An unprivileged process cannot raise a priority again |
 
-The round starts as soon as half a core is idle, and at the latest after twice the previous round's time. Rounds under 0.36 s ([now 0.15 s](checkpoint-differences.md)) never wait, because Linux counts idle time too coarsely.
+The round starts as soon as half a core is idle, and at the latest after twice the previous round's time. Rounds under 0.36 s ([now 0.15 s](../replaced/checkpoint-differences.md)) never wait, because Linux counts idle time too coarsely.
 
 **What it does not do.** It reorders work and removes none. The job's time did not change, and the round beside a checkpoint is as long as before (6.57 s against 6.54 on 100 VMs).
 So it fails the rule that an optimisation must save 5% of a job. It stays because a short checkpoint is a requirement of its own, and it should go if that requirement does.

@@ -18,6 +18,9 @@ A receiver cannot know who will send to it, so shortcuts have no counts. Each ba
 **Wrong guess: that ordinary detours would cover lost shortcuts.** When all of them went silent together, neighbours offered detours over connections that were just as dead, and healthy workers were left out as unreachable.
 A silent shortcut now goes through the relay that it bypassed, stays there, and gets 20 s in place of 6. It is not used again, and no shortcut carries a detour.
 
+**Wrong guess: that a path which has ever been a shortcut should carry no detour.** Each new grid makes most neighbours of the last one shortcuts, so after a few moves no path could carry one. A path that any epoch has relied on now still does.
+Hedged uploads of checkpoints also went to workers outside the writer's row and column first. On a saturated network that opens no new paths, three of four simulated runs lost healthy workers; with both changes none does.
+
 ## What is left
 
 - No real network has run this. The simulator shows that it is safe, and bytes were counted, but whether 600 connections a machine are quicker there is unknown.

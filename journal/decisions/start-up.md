@@ -78,3 +78,33 @@ These options for executors were tried in single runs, and none was kept.
 | `-XX:LoopUnrollLimit=0 -XX:-LoopUnswitching` | 8.2 | It would also apply to users' kernels |
 | `-XX:FreqInlineSize=100 -XX:InlineSmallCode=1000` | 6.7 | The best lead, but not tried on other jobs. The second option alone gained nothing |
 | `-XX:MaxNewSize=64m` | 9.4 | Clearing fresh pages took 0.06 to 3.7 s in identical runs, which hides any gain |
+
+## Compiling less saves no time, and compiling sooner quiets an idle cluster
+
+Four variants ran side by side, each a whole `run` on one core of a busy machine. Identical runs differ by about 5%, and the compilers' times by 10%. None was kept.
+
+| Seconds in all processes | 50M `crawl` links: wall | Both compilers | 25M `sites` links of URLs: wall | Both compilers |
+|---|---|---|---|---|
+| As it is | 21.9, 22.2, 22.7 | 5.7, 5.4, 5.5 | 21.9, 21.5 | 6.2, 6.4 |
+| `FreqInlineSize=100`, `InlineSmallCode=1000` | 18.6 | 4.3 | 24.9 | 6.5 |
+| Thresholds 5 to 20 times as high, and no replay of the cache's profiles | | | 22.6 | **3.3** |
+| No replay of the cache's profiles | 22.7 | 5.7 | | |
+| `AOTCompileEagerly` | 23.3 | 5.9 | | |
+| Loops are replaced while running only after 4M iterations; or never | 23.5; 31.4 | 6.2; 4.2 | | |
+| `LoopUnrollLimit=0` | 24.4 | 5.5 | | |
+| Less inlining in the quick compiler | | | 22.1 | 5.8 |
+
+So the compilers' time can be halved, but the interpreter takes all that is saved. The inlining options won one run and lost the other.
+
+A job of three links took 1.5 to 2.3 s on four busy cores, of which 0.14 s came after `_SUCCESS`. Starting each node's first child before the node loads TLS gave 1.5 to 2.1 s, and was dropped.
+Native reflection in executors, which otherwise generate 276 classes, gave 1.6 to 1.9 s with that; it would slow down jobs' own reflection.
+
+An idle cluster of three controllers, three workers and a frontier spent about two fifths of its time in the interpreter. A method that runs once a tick took 100 s to reach the raised threshold.
+
+| From 3 to 18 s after a job, with the option in all processes | % of a core | Of that, controllers and workers |
+|---|---|---|
+| As it was | 54, 57 | 39, 41 |
+| **The quick compiler at a fifth of the usual thresholds** | 41 | 29 |
+| And no optimising compiler | 33 | 23 |
+
+The second is kept, for controllers and workers that last. The third would slow down a controller that serves many requests. The rest is spread over ticks, heartbeats and ZooKeeper's pings.

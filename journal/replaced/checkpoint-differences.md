@@ -1,6 +1,7 @@
 # Checkpoints as differences
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: replaced by [checkpoint-timeline](../decisions/checkpoint-timeline.md).
+Differences (f3435aac) are no longer in the code.
 
 **Problem.** PageRank's checkpoint takes one to two rounds, and should take at most 0.6. A profile gave packing a seventh of its time. The rest is moving and syncing three copies, so it follows the bytes.
 
@@ -27,7 +28,7 @@ Workers now look for a batch job's earlier files at each checkpoint, as they did
 That is 15 and 19% over a job of 30 rounds, where a prototype's single checkpoint had suggested 40%. Ranks change in nearly all their bits during the first ten rounds.
 A run of 40M `crawl` links that lost a worker after round 12 restored a chain, and gave the bits of a run without differences or faults.
 
-**Time.** Rounds now also [give way to a checkpoint](checkpoint-first.md) from 0.15 s, and only the idle time of the process's own cores ends that wait. The two changes were timed only together,
+**Time.** Rounds now also [give way to a checkpoint](../decisions/checkpoint-first.md) from 0.15 s, and only the idle time of the process's own cores ends that wait. The two changes were timed only together,
 with `checkpoint-takes-longer-than-a-round` on four cores of a machine at a load of 80 to 100, two runs each in turn.
 
 | | Checkpoint, s | Round, s |
