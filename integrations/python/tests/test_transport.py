@@ -44,12 +44,12 @@ class TransportTest(unittest.TestCase):
         self.assertEqual(transport.asked, [("a", 1), ("::1", 3)])
 
     def test_false_leaves_out_an_option_of_run_too(self):
-        cluster = tessera.Cluster.__new__(tessera.Cluster)
-        cluster._transport = mock.MagicMock()
+        with mock.patch("tessera.cluster.Transport"):
+            cluster = tessera.Cluster("cluster")
         cluster.run("counters", checkpoints=False, memory=False, checkpoint_every=0)
         request = cluster._transport.change.call_args.args[2]
-        self.assertIsNone(request["checkpoints"])
-        self.assertIsNone(request["memory"])
+        self.assertNotIn("checkpoints", request)
+        self.assertNotIn("memory", request)
         self.assertEqual(request["checkpoint_every"], 0)
 
     def test_long_scan_is_not_begun_again(self):
