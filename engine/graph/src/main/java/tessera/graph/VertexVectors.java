@@ -6,12 +6,14 @@ import tessera.api.DoubleTable;
 import tessera.api.Lifetime;
 import tessera.api.Merge;
 import tessera.api.Partition;
+import tessera.api.RowTable;
 import tessera.api.Tables;
 
 /**
  * A short vector of doubles for each vertex of a graph, which can be sent along its edges. Vectors
  * are merged element by element. Each element is stored as a table of its own, so a vector costs as
- * much time and memory as that many numbers.
+ * much time and memory as that many numbers. A {@link RowTable} on the vertices is sent in one
+ * pass.
  *
  * @param elements the tables, for anything else that a table of doubles can do
  */

@@ -73,7 +73,8 @@ public class SimulationTest {
 
   @Test
   void repeatedRoundsOnRowsAndStateGiveTheSameOutputWhateverFails() {
-    Seeds seeds = Seeds.run(Simulation.FIRST_REPEATING_SEED, Simulation.FIRST_REPEATING_SEED + 79, 5);
+    Seeds seeds =
+        Seeds.run(Simulation.FIRST_REPEATING_SEED, Simulation.FIRST_REPEATING_SEED + 79, 5);
 
     assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
     assertThat(seeds.reached()).containsKeys("event: recovery", "faults during a recovery");

@@ -1,7 +1,5 @@
 package tessera.simulation.planted;
 
-import tessera.core.store.Membership;
-import tessera.core.store.Store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -272,8 +270,14 @@ class PlantedBugsTest {
               "1;",
               "EnoughWorkersStay",
               Simulation.FIRST_SLOW_MACHINE_SEED),
-          new PlantedBug("a repeated round that reads a worker before it has committed", "core/shuffle/RemoteReads", "|| read.uncommanded() > uncommanded", "", "CrashesLeaveResultsIdentical", Simulation.FIRST_REPEATING_SEED),
-pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),
+          new PlantedBug(
+              "a repeated round that reads a worker before it has committed",
+              "core/shuffle/RemoteReads",
+              "|| read.uncommanded() > uncommanded",
+              "",
+              "CrashesLeaveResultsIdentical",
+              Simulation.FIRST_REPEATING_SEED),
+          pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),
           pauseCountsAsTime("NobodyIsGivenUp", 1),
           new PlantedBug(
               "a finished job's checkpoint files kept",

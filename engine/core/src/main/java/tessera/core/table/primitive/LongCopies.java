@@ -8,7 +8,7 @@ import tessera.protocol.encoding.Bytes;
 /** Copies longs in bulk to and from their little-endian bytes. */
 public final class LongCopies {
   /** Fewer are not worth making a buffer. */
-  private static final int MIN_BULK = 8;
+  private static final int MIN_BULK = 32;
 
   private LongCopies() {}
 

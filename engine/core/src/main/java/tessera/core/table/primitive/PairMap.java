@@ -45,7 +45,7 @@ public final class PairMap implements UpdateMap {
   private long zeroValue;
 
   private int size;
-  private boolean used;
+  private int waiting;
   private int idleRounds;
 
   /** For each update of a batch, where its key is expected. */
@@ -74,7 +74,7 @@ public final class PairMap implements UpdateMap {
 
   @Override
   public void mergeAll(long[] entries, int count) {
-    used |= count > 0;
+
     if (count >= 4 * SHARDS && size > CACHED_KEYS) {
       warmBins(2 * count / SHARDS + LINE_LONGS);
     }
@@ -98,7 +98,7 @@ public final class PairMap implements UpdateMap {
 
   @Override
   public void mergeElement(long key, int index, long bits) {
-    used = true;
+
     add(hash(key), bits);
   }
 
@@ -112,6 +112,7 @@ public final class PairMap implements UpdateMap {
       bin[at] = hash;
       bin[at + 1] = value;
       binLengths[shard] = at + 2;
+      waiting++;
     }
   }
 
@@ -134,6 +135,7 @@ public final class PairMap implements UpdateMap {
     long[] bin = bins[shard];
     int length = binLengths[shard];
     binLengths[shard] = 0;
+    waiting -= length / 2;
     boolean sweeps =
         tables[shard].length <= Math.min(MAX_WARMED_LONGS, length / 2 * LONGS_PER_MISS);
     if (sweeps) {
@@ -275,12 +277,12 @@ public final class PairMap implements UpdateMap {
 
   @Override
   public int waiting() {
-    return Arrays.stream(binLengths).sum() / 2;
+    return waiting;
   }
 
   @Override
   public void drain(ObjIntConsumer<long[]> sink) {
-    if (!used) {
+    if (size() + waiting == 0) {
       return;
     }
     long[] batch = new long[2 * Math.clamp((long) size() + waiting(), 1, 4 * BATCH)];
@@ -296,7 +298,6 @@ public final class PairMap implements UpdateMap {
       hasZero = false;
       sink.accept(new long[] {keyOf(0), zeroValue}, 1);
     }
-    used = false;
   }
 
   private void drain(int shard, long[] batch, ObjIntConsumer<long[]> sink) {
