@@ -108,3 +108,4 @@ An idle cluster of three controllers, three workers and a frontier spent about t
 | And no optimising compiler | 33 | 23 |
 
 The second is kept, for controllers and workers that last. The third would slow down a controller that serves many requests. The rest is spread over ticks, heartbeats and ZooKeeper's pings.
+As built, the idle cluster took 58% of a core against 71% beside it, on a busier machine. An empty round on four workers fell from 13, 13 and 12 ms to 10, 11 and 9, in builds that differ in other ways too.
