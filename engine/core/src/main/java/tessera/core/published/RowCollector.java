@@ -2,6 +2,8 @@ package tessera.core.published;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Row;
 import tessera.core.input.LocalFile;
@@ -17,10 +19,13 @@ import tessera.internal.ByteSink;
  * thread.
  */
 public final class RowCollector {
-  /** Of each of the three stages that hold rows. Beyond it they go to a temporary file. */
+  /** Each of the three stages that hold rows may keep so many on the heap, even if that is full. */
   private static final long MAX_MEMORY_BYTES = 32 << 20;
 
   private static final int HEAP_FRACTION = 32;
+
+  /** Or this share of what is free when it begins, beyond a quarter of the heap. */
+  private static final int SPARE_HEAP_FRACTION = 3;
 
   /** The types of the rows' columns, or none if there are no rows; and what the rows take. */
   public record Schema(List<Row.Type> columns, long bytes, long keyBytes) {
@@ -39,7 +44,8 @@ public final class RowCollector {
 
   final EpochContext context;
   private final LocalFiles files;
-  final LocalFile collected;
+  private final LocalDisk disk;
+  private @Nullable LocalFile collected;
 
   /** No more are added once the program has returned. */
   final List<LocalFile.Block<byte[]>> chunks = new ArrayList<>();
@@ -50,7 +56,7 @@ public final class RowCollector {
     this.context = context;
     files = new LocalFiles(disk);
     var _ = context.scope().ended().thenRun(files::close);
-    collected = newFile();
+    this.disk = disk;
   }
 
   static BadInputException refusal(String why) {
@@ -59,6 +65,7 @@ public final class RowCollector {
 
   synchronized void add(List<Row.Type> columns, ByteSink rows, int keyBytes) {
     schema = schema.merge(new Schema(List.copyOf(columns), rows.length(), keyBytes));
+    collected = collected == null ? newFile() : collected;
     chunks.add(collected.append(rows.array(), 0, rows.length()));
   }
 
@@ -67,9 +74,19 @@ public final class RowCollector {
     return Step.reporting(Schema.class, schema, Schema::merge);
   }
 
+  /** Called once the chunks have been sent on. */
+  synchronized void dropChunks() {
+    chunks.clear();
+    Optional.ofNullable(collected).ifPresent(LocalFile::close);
+  }
+
+  long heapBytes() {
+    return context.plan().executors().get(context.self()).heapBytes();
+  }
+
   /** A file that is closed with the epoch, if not before. */
   LocalFile newFile() {
-    long heapBytes = context.plan().executors().get(context.self()).heapBytes();
-    return files.create(Math.min(MAX_MEMORY_BYTES, heapBytes / HEAP_FRACTION));
+    long spareBytes = (disk.spareHeapBytes() - heapBytes() / 4) / SPARE_HEAP_FRACTION;
+    return files.create(Math.max(spareBytes, Math.min(MAX_MEMORY_BYTES, heapBytes() / HEAP_FRACTION)));
   }
 }

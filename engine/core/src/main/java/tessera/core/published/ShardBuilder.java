@@ -28,7 +28,12 @@ final class ShardBuilder {
   private static final int TOP_ROWS = 1000;
 
   private static final int BUCKETS = 1024;
-  private static final int BUCKET_CHUNK_BYTES = 4 << 10;
+
+  // Chunks that bypass the page cache are read one at a time, so they are as large as a heap allows.
+  private static final int MIN_CHUNK_BYTES = 4 << 10;
+  private static final int MAX_CHUNK_BYTES = 60 << 10;
+  private static final int CHUNKS_HEAP_FRACTION = 128;
+
   private static final int MIN_BLOCKS = 4;
 
   /** The encoded segments in order, and then that of the greatest rows. */
@@ -51,14 +56,16 @@ final class ShardBuilder {
   private final List<Row.Type> columns;
   private final int segmentBytes;
   private final LocalFile unsorted;
-  private final LocalFile sorted;
+  private final int chunkBytes;
+  private final Supplier<LocalFile> stores;
   private final List<Bucket> buckets = Stream.generate(Bucket::new).limit(BUCKETS).toList();
 
-  ShardBuilder(List<Row.Type> columns, int segmentBytes, Supplier<LocalFile> stores) {
+  ShardBuilder(List<Row.Type> columns, int segmentBytes, long heapBytes, Supplier<LocalFile> stores) {
     this.columns = columns;
     this.segmentBytes = segmentBytes;
     unsorted = stores.get();
-    sorted = stores.get();
+    this.stores = stores;
+    chunkBytes = Math.clamp(heapBytes / CHUNKS_HEAP_FRACTION / BUCKETS, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
   }
 
   /** Takes rows, each after its position in this shard. Called on several threads at once. */
@@ -74,10 +81,10 @@ final class ShardBuilder {
         bucket.bytes += row.encodedBytes();
         bucket.maxRowBytes = Math.max(bucket.maxRowBytes, row.encodedBytes());
         bucket.maxValueBytes = Math.max(bucket.maxValueBytes, row.valueBytes());
-        if (bucket.tail.length() >= BUCKET_CHUNK_BYTES) {
+        if (bucket.tail.length() >= chunkBytes) {
           bucket.chunks.add(unsorted.append(bucket.tail.array(), 0, bucket.tail.length()));
           bucket.tail.clear();
-          if (bucket.tail.array().length > 4 * BUCKET_CHUNK_BYTES) {
+          if (bucket.tail.array().length > 4 * chunkBytes) {
             // Every bucket would otherwise keep the room for its longest row.
             bucket.tail.reallocate(0);
           }
@@ -97,6 +104,7 @@ final class ShardBuilder {
             (int) Math.max(MIN_BLOCKS, bytes / segments / SegmentFormat.BLOCK_BYTES));
     int maxRowBytes = buckets.stream().mapToInt(bucket -> bucket.maxRowBytes).max().orElseThrow();
     int topCount = Math.clamp(segmentBytes / maxRowBytes, 1, TOP_ROWS);
+    LocalFile sorted = stores.get();
     TopRows top = new TopRows(topCount);
     Map<Integer, LocalFile.Block<byte[]>> chunks = new ConcurrentSkipListMap<>();
     threads.forEach(
@@ -112,6 +120,7 @@ final class ShardBuilder {
           }
         });
     unsorted.close();
+    buckets.forEach(bucket -> bucket.chunks.clear());
     byte[] greatest = SegmentFormat.encode(top.rows(), new int[] {top.rows().size()});
     chunks.put(shard.topSegment(), sorted.adopt(greatest));
     int maxValueBytes = buckets.stream().mapToInt(each -> each.maxValueBytes).max().orElseThrow();

@@ -76,7 +76,7 @@ public final class WriteStep implements Step {
     command = Wire.decode(Command.class, encoded);
     EpochPlan plan = collector.context.plan();
     shards = plan.members().size();
-    builder = new ShardBuilder(command.columns, segmentBytes(plan), collector::newFile);
+    builder = new ShardBuilder(command.columns, segmentBytes(plan), collector.heapBytes(), collector::newFile);
   }
 
   /** The most that a segment of one of the catalog's files should hold. */
@@ -93,7 +93,7 @@ public final class WriteStep implements Step {
     if (command.withParquetCopy) {
       copy.write(collector, command.columns, services.parquet(), threads);
     }
-    collector.collected.close();
+    collector.dropChunks();
   }
 
   private void route(byte[] rows, TaskThread thread) {

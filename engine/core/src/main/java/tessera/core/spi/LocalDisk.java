@@ -11,6 +11,11 @@ public interface LocalDisk {
 
   long freeBytes();
 
+  /** How much of the heap is certainly free now, and so could spare the disk. */
+  default long spareHeapBytes() {
+    return 0;
+  }
+
   /** The most that a new file may keep on the heap. The simulator lowers it, to test the disk. */
   default long maxHeapBytes() {
     return Long.MAX_VALUE;

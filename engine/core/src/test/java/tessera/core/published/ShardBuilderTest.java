@@ -85,7 +85,7 @@ class ShardBuilderTest {
   private ShardBuilder.Built build(int count, int segmentBytes) throws IOException {
     ShardBuilder builder =
         new ShardBuilder(
-            COLUMNS, segmentBytes, () -> new LocalFiles(new MemoryDisk()).create(50_000));
+            COLUMNS, segmentBytes, 0, () -> new LocalFiles(new MemoryDisk()).create(50_000));
     ByteSink rows = new ByteSink(64);
     for (long key = 0; key < count; key++) {
       rows.writeLittleEndianLong(Partitioner.mix(key));

@@ -102,6 +102,12 @@ public final class UnlinkedFiles implements LocalDisk {
   }
 
   @Override
+  public long spareHeapBytes() {
+    Runtime jvm = Runtime.getRuntime();
+    return jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory();
+  }
+
+  @Override
   public String location() {
     return directory.toString();
   }
