@@ -7,13 +7,15 @@ import os
 import re
 import secrets
 from pathlib import Path
-from typing import Any
+from typing import Any, Iterable
 
 from ._staging import Staging, is_frame
 from ._transport import Transport, path_of
 from .graph import Graph
 from .job import Job
 from .published import PublishedTable
+
+_NAME_LISTS = ("columns", "into")
 
 
 class Cluster:
@@ -90,6 +92,9 @@ class Cluster:
             "partitions": partitions,
             "memory": memory,
         }
+        for keyword in _NAME_LISTS:
+            if isinstance(options.get(keyword), Iterable) and not isinstance(options[keyword], str):
+                options[keyword] = ",".join(map(_text, options[keyword]))
         frames = {keyword: value for keyword, value in options.items() if is_frame(value)}
         if frames and attach:
             raise ValueError("attach compares a job's files, so it cannot take a frame")
@@ -153,8 +158,6 @@ def _command_line(options: dict[str, Any]) -> list[str]:
     for keyword, given in options.items():
         option = "--" + keyword.replace("_", "-")
         values = given if isinstance(given, (list, tuple)) else [given]
-        if keyword in ("columns", "into") and given not in (None, False):
-            values = [",".join(map(_text, values))]
         for value in values:
             if value is True:
                 words.append(option)

@@ -124,7 +124,7 @@ class Graph:
             if hasattr(input, "to_frame") and hasattr(input, "rename_axis"):
                 input = input.rename_axis("id").to_frame()
             input = _staging.table_of(input)
-            columns = columns or sorted(input.column_names, key=lambda name: name != "id")
+            columns = sorted(input.column_names, key=lambda name: name != "id") if columns is None else list(columns)
             input = input.select(columns)
         return self.run("graph-load", input=input, columns=columns, **options)
 

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.BadInputException;
@@ -151,6 +152,9 @@ public record Graph(
 
     /** The id of the vertex at an index. */
     long idAt(int index);
+
+    /** As {@link Vertex#get}, by index, for a loop that does not know its tables beforehand. */
+    IntToDoubleFunction valuesOf(DoubleTable table);
 
     /** Writes ids to the output and parses them from options, whatever {@code --ids} is. */
     VertexIds ids();

@@ -87,6 +87,7 @@ public final class RowCollector {
   /** A file that is closed with the epoch, if not before. */
   LocalFile newFile() {
     long spareBytes = (disk.spareHeapBytes() - heapBytes() / 4) / SPARE_HEAP_FRACTION;
-    return files.create(Math.max(spareBytes, Math.min(MAX_MEMORY_BYTES, heapBytes() / HEAP_FRACTION)));
+    return files.create(
+        Math.max(spareBytes, Math.min(MAX_MEMORY_BYTES, heapBytes() / HEAP_FRACTION)));
   }
 }

@@ -29,7 +29,8 @@ final class ShardBuilder {
 
   private static final int BUCKETS = 1024;
 
-  // Chunks that bypass the page cache are read one at a time, so they are as large as a heap allows.
+  // Chunks that bypass the page cache are read one at a time, so they are as large as a heap
+  // allows.
   private static final int MIN_CHUNK_BYTES = 4 << 10;
   private static final int MAX_CHUNK_BYTES = 60 << 10;
   private static final int CHUNKS_HEAP_FRACTION = 128;
@@ -60,12 +61,14 @@ final class ShardBuilder {
   private final Supplier<LocalFile> stores;
   private final List<Bucket> buckets = Stream.generate(Bucket::new).limit(BUCKETS).toList();
 
-  ShardBuilder(List<Row.Type> columns, int segmentBytes, long heapBytes, Supplier<LocalFile> stores) {
+  ShardBuilder(
+      List<Row.Type> columns, int segmentBytes, long heapBytes, Supplier<LocalFile> stores) {
     this.columns = columns;
     this.segmentBytes = segmentBytes;
     unsorted = stores.get();
     this.stores = stores;
-    chunkBytes = Math.clamp(heapBytes / CHUNKS_HEAP_FRACTION / BUCKETS, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
+    chunkBytes =
+        Math.clamp(heapBytes / CHUNKS_HEAP_FRACTION / BUCKETS, MIN_CHUNK_BYTES, MAX_CHUNK_BYTES);
   }
 
   /** Takes rows, each after its position in this shard. Called on several threads at once. */

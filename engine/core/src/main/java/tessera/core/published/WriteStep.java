@@ -76,7 +76,9 @@ public final class WriteStep implements Step {
     command = Wire.decode(Command.class, encoded);
     EpochPlan plan = collector.context.plan();
     shards = plan.members().size();
-    builder = new ShardBuilder(command.columns, segmentBytes(plan), collector.heapBytes(), collector::newFile);
+    builder =
+        new ShardBuilder(
+            command.columns, segmentBytes(plan), collector.heapBytes(), collector::newFile);
   }
 
   /** The most that a segment of one of the catalog's files should hold. */

@@ -1,8 +1,10 @@
 package tessera.graph.built;
 
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.DoubleTable;
@@ -77,6 +79,11 @@ final class EmptyGraph implements Graph.View, KeyRanges, DenseKeys {
   @Override
   public long id(int index) {
     throw noVertex();
+  }
+
+  @Override
+  public IntToDoubleFunction valuesOf(DoubleTable table) {
+    return index -> Objects.checkIndex(index, 0);
   }
 
   @Override

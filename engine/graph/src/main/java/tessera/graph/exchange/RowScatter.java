@@ -229,6 +229,7 @@ public final class RowScatter {
         Pieces pieces = read(each.rows(), buffers);
 
         synchronized (dense) {
+          routes.warm(dense.pendingForAll(), targets, 0, each.targets().length());
           byThread[thread.index()].mergePieces(
               pieces, rows, dense.pendingForAll(), row -> targets[row]);
         }
@@ -339,6 +340,22 @@ public final class RowScatter {
     }
 
     void mergePieces(Pieces pieces, long[] rows, long[] into, IntUnaryOperator totalOfRow) {
+      if (!weighted && merger.addsWholeLines()) {
+        char[] all = pieces.pieces;
+        for (int length = 1; length < pieces.ends.length; length++) {
+          for (int at = pieces.ends[length - 1]; at < pieces.ends[length]; at += 1 + length) {
+            merger.addAll(
+                into,
+                totalOfRow.applyAsInt(all[at]) * width,
+                rows,
+                FIRST_ROW,
+                all,
+                at + 1,
+                at + 1 + length);
+          }
+        }
+        return;
+      }
       pieces.forEach(
           (row, slot, weight) ->
               batch.add(into, totalOfRow.applyAsInt(row) * width, rows, rowAt(slot), weight));

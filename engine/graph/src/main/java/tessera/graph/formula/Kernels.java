@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -114,22 +115,27 @@ final class Kernels {
 
   private void measure(Partition partition, Measure wanted) {
     tables.values().forEach(partition::keep);
-    List<Node> totals = wanted.totals.stream().map(plan.formulas::at).toList();
-    Evaluation terms =
-        new Evaluation(
-            partition,
-            wanted.values,
-            totals.stream().map(total -> total.operands.getFirst()).toList());
+    for (Graph.Scope scope : Graph.Scope.values()) {
+      List<Node> totals =
+          wanted.totals.stream()
+              .map(plan.formulas::at)
+              .filter(
+                  total -> ((Node.Total) total.kind).ofSources() == (scope == Graph.Scope.SOURCES))
+              .toList();
+      if (!totals.isEmpty()) {
+        measure(partition, scope, totals, wanted.values);
+      }
+    }
+  }
+
+  private void measure(Partition partition, Graph.Scope scope, List<Node> totals, double[] values) {
+    List<Node> operands = totals.stream().map(total -> total.operands.getFirst()).toList();
+    Evaluation terms = new Evaluation(partition, values, operands);
     Tally[] own = new Tally[totals.size()];
-    boolean[] ofSinks = new boolean[own.length];
     boolean[] ofEdges = new boolean[own.length];
-    Graph.Scope scope = Graph.Scope.SOURCES;
     for (int at = 0; at < own.length; at++) {
-      Node.Total total = (Node.Total) totals.get(at).kind;
-      own[at] = new Tally(total.operator());
-      ofSinks[at] = !total.ofSources();
-      ofEdges[at] = totals.get(at).operands.getFirst().extent == Extent.EDGE;
-      scope = ofSinks[at] ? Graph.Scope.ALL_VERTICES : scope;
+      own[at] = new Tally(((Node.Total) totals.get(at).kind).operator());
+      ofEdges[at] = operands.get(at).extent == Extent.EDGE;
     }
     Consumer<Graph.Vertex> add =
         vertex -> {
@@ -139,7 +145,7 @@ final class Kernels {
             if (ofEdges[at]) {
               vertex.forEachEdge(
                   (_, weight) -> own[term].add(terms.along(vertex, weight).get(term)));
-            } else if (ofSinks[at] || vertex.outDegree() > 0) {
+            } else {
               own[at].add(terms.get(at));
             }
           }
@@ -228,8 +234,8 @@ final class Kernels {
         yield vertex -> id.isPresent() && id.getAsLong() == vertex.id() ? 1 : 0;
       }
       default -> {
-        DoubleTable table = table(variable);
-        yield vertex -> vertex.get(table);
+        IntToDoubleFunction values = partition.of(graph).valuesOf(table(variable));
+        yield vertex -> values.applyAsDouble(vertex.index());
       }
     };
   }

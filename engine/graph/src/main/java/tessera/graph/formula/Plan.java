@@ -1,6 +1,5 @@
 package tessera.graph.formula;
 
-import static tessera.formats.expressions.Operator.ABS;
 import static tessera.formats.expressions.Operator.ADD;
 import static tessera.formats.expressions.Operator.CEIL;
 import static tessera.formats.expressions.Operator.DIVIDE;
@@ -186,7 +185,14 @@ final class Plan {
             ? value
             : formulas.call(MULTIPLY, value, formulas.variable(edges));
     sentTotals.put(formulas.total(SUM, received(name, merge)), formulas.sumOverSources(amount));
-    Node magnitude = formulas.sumOverSources(formulas.call(ABS, amount));
+    // Terms of 0 cost nothing, and most messages are never negative.
+    Node negative =
+        formulas.sumOverSources(formulas.call(Operator.LEAST, amount, formulas.literal(0)));
+    Node magnitude =
+        formulas.call(
+            ADD,
+            formulas.sumOverSources(amount),
+            formulas.call(MULTIPLY, negative, formulas.literal(-2)));
     Node positive = formulas.call(GREATEST, magnitude, formulas.literal(Double.MIN_NORMAL));
     Node unit =
         formulas.call(

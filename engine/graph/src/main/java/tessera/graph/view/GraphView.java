@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
+import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import tessera.api.DoubleTable;
@@ -102,6 +103,14 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
   @Override
   public int indexOf(long id) {
     return vertices.indexOf(id);
+  }
+
+  @Override
+  public IntToDoubleFunction valuesOf(DoubleTable table) {
+    try (VertexCursor cursor = cursor()) {
+      VertexColumn column = cursor.column(table);
+      return index -> column.merger().toDouble(column.get(index));
+    }
   }
 
   @Override

@@ -69,6 +69,9 @@ public final class DensePartition implements NumberPartition {
    */
   private long[] exceptions = NONE;
 
+  /** Whether the last round only kept the table. The exceptions are then found when needed. */
+  private boolean onlyKept;
+
   public DensePartition(
       String name, DenseKeys ownKeys, Merger merger, int width, Lifetime lifetime) {
     this.name = name;
@@ -300,7 +303,7 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public void forEachChanged(Visitor visitor) {
-    for (int word = 0; word < changed.length; word++) {
+    for (int word = 0; word < changed.length && !onlyKept; word++) {
       long keys = lifetime == Lifetime.JOB ? changed[word] : present(word);
       keys ^= exceptions.length == 0 ? 0 : exceptions[word];
       for (long rest = keys; rest != 0; rest &= rest - 1) {
@@ -454,8 +457,10 @@ public final class DensePartition implements NumberPartition {
     allTouched = false;
     clearIfStale();
     chain.detach();
-    exceptions =
-        lifetime == Lifetime.ROUND && keeping && width == 1 ? new long[touched.length] : NONE;
+    boolean hasExceptions = lifetime == Lifetime.ROUND && keeping && width == 1;
+    onlyKept =
+        hasExceptions && removed == null && Arrays.stream(touched).allMatch(word -> word == 0);
+    exceptions = hasExceptions && !onlyKept ? new long[touched.length] : NONE;
     boolean withinBound = true;
     if (lifetime == Lifetime.JOB || keeping) {
       withinBound = foldPending();
@@ -530,6 +535,11 @@ public final class DensePartition implements NumberPartition {
     if (lifetime == Lifetime.JOB) {
       return chain.next(frozen, changed).asSnapshot(table, partition);
     }
+    if (onlyKept) {
+      long[] present = new long[changed.length];
+      Arrays.setAll(present, this::present);
+      return chain.replaceWith(frozen, changed, present).asSnapshot(table, partition);
+    }
     return chain.replaceWith(frozen, changed, exceptions).asSnapshot(table, partition);
   }
 
@@ -544,6 +554,7 @@ public final class DensePartition implements NumberPartition {
     if (lifetime == Lifetime.JOB) {
       chain.read(segment, frozen, new long[changed.length], changed);
     } else {
+      onlyKept = false;
       exceptions = new long[changed.length];
       chain.read(segment, frozen, changed, exceptions);
     }

@@ -119,6 +119,13 @@ public final class RowFormat<A> {
       System.arraycopy(bits, from, longs, 0, count);
       return;
     }
+    if (into instanceof double[] doubles && merger.isExact()) {
+      double unit = merger.toDouble(1);
+      for (int i = 0; i < count * width; i++) {
+        doubles[i] = (double) bits[from + i] * unit;
+      }
+      return;
+    }
     for (int row = 0, at = from; row < count; row++, at += width) {
       if (inVectors > 0) {
         RowLanes.unpack(bits, at, (float[]) into, row * length, inVectors);

@@ -76,6 +76,48 @@ public final class RowMerger {
     merger.mergeInto(into, at + done, from, start + done, width - done);
   }
 
+  /** Whether {@link #addAll} can be used. */
+  public boolean addsWholeLines() {
+    return kind == Merger.Kind.ADD && width % LINE_LONGS == 0;
+  }
+
+  /**
+   * Adds up some rows in registers, and then to one row. Those of {@code from} begin at {@code
+   * first}.
+   */
+  public void addAll(long[] into, int at, long[] from, int first, char[] rows, int start, int end) {
+    for (int line = 0; line < width; line += LINE_LONGS) {
+      long sum0 = 0;
+      long sum1 = 0;
+      long sum2 = 0;
+      long sum3 = 0;
+      long sum4 = 0;
+      long sum5 = 0;
+      long sum6 = 0;
+      long sum7 = 0;
+      for (int i = start; i < end; i++) {
+        int row = first + rows[i] * width + line;
+        sum0 += from[row];
+        sum1 += from[row + 1];
+        sum2 += from[row + 2];
+        sum3 += from[row + 3];
+        sum4 += from[row + 4];
+        sum5 += from[row + 5];
+        sum6 += from[row + 6];
+        sum7 += from[row + 7];
+      }
+      int total = at + line;
+      into[total] += sum0;
+      into[total + 1] += sum1;
+      into[total + 2] += sum2;
+      into[total + 3] += sum3;
+      into[total + 4] += sum4;
+      into[total + 5] += sum5;
+      into[total + 6] += sum6;
+      into[total + 7] += sum7;
+    }
+  }
+
   /** Merges a row of {@link RowFormat#toUnweighted}, multiplied by a weight. */
   public void mergeWeighted(long[] into, int at, long[] from, int start, double weight) {
     int done = 0;
