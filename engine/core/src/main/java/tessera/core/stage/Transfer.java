@@ -48,7 +48,7 @@ final class Transfer {
 
   private record Wanted(int holder, Request.Fetch request) {}
 
-  private record Asked(Wanted wanted, CompletableFuture<byte[]> answer) {}
+  private record Asked(Wanted wanted, CompletableFuture<byte[]> answer, List<Block> blocks) {}
 
   private final TaskThread thread;
   private final int self;
@@ -82,24 +82,38 @@ final class Transfer {
                   new Wanted(
                       holder, new Request.Fetch(stage, tasks, selection, 0, answerBytes, true))));
     }
-    Queue<Asked> open = new ArrayDeque<>();
-    List<Block> blocks = new ArrayList<>();
+    List<Asked> open = new ArrayList<>();
+    List<List<Block>> byRequest = new ArrayList<>();
     int atOnce = WINDOW_ANSWERS;
     int longest = 0;
     while (!unasked.isEmpty() || !open.isEmpty()) {
       while (!unasked.isEmpty() && open.size() < atOnce) {
         Wanted next = unasked.remove();
-        open.add(new Asked(next, thread.ask(next.holder, next.request.encode())));
+        byRequest.add(new ArrayList<>());
+        open.add(
+            new Asked(next, thread.ask(next.holder, next.request.encode()), byRequest.getLast()));
       }
-      Asked asked = open.remove();
-      ByteBuffer answer = verified(thread.await(asked.answer));
+      Asked asked = open.remove(awaitAny(open));
+      ByteBuffer answer = verified(asked.answer.join());
       thread.checkAborted();
       longest = Math.max(longest, answer.limit());
       atOnce = Math.clamp(WINDOW_ANSWERS * answerBytes / longest, WINDOW_ANSWERS, mostAtOnce);
       unasked.addAll(rest(asked.wanted, answer));
-      unpack(answer, into, blocks);
+      unpack(answer, into, asked.blocks);
     }
-    return blocks;
+    return byRequest.stream().flatMap(List::stream).toList();
+  }
+
+  /** One slow holder must not keep the others from being asked. */
+  private int awaitAny(List<Asked> open) {
+    thread.await(
+        CompletableFuture.anyOf(
+            open.stream().map(Asked::answer).toArray(CompletableFuture<?>[]::new)));
+    int index = 0;
+    while (!open.get(index).answer.isDone()) {
+      index++;
+    }
+    return index;
   }
 
   /** The holder's side, given the selected blocks of each task. */
