@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.function.IntConsumer;
+import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.StageRunner;
@@ -24,8 +25,11 @@ final class DictionaryServer {
     /**
      * For the blocks from the one that would hold a number on, until they have so many bytes. Each
      * comes after its first and last number, and its plain and stored length.
+     *
+     * @param skipped so many such answers are passed over first, so that several can be asked for
+     *     at once
      */
-    record Blocks(long number, int bytes) implements Question {}
+    record Blocks(long number, int bytes, int skipped) implements Question {}
 
     /** For the keys of ascending numbers, each after its length, up to the first that has none. */
     record KeysOf(long[] numbers) implements Question {}
@@ -70,7 +74,7 @@ final class DictionaryServer {
     try (Packer packer = new Packer()) {
       Cursor cursor = new Cursor(bucket, packer);
       return switch (request.question) {
-        case Question.Blocks(long number, int bytes) -> blocksFrom(bucket, number, bytes);
+        case Question.Blocks blocks -> blocksFrom(bucket, blocks);
         case Question.KeysOf(long[] numbers) -> keysOf(cursor, numbers);
         case Question.NumbersOf(List<byte[]> keys) ->
             Wire.encode(long[].class, numbersOf(cursor, keys));
@@ -78,15 +82,23 @@ final class DictionaryServer {
     }
   }
 
-  private static byte[] blocksFrom(Bucket bucket, long number, int wantedBytes) {
-    int first = bucket.blockFrom(number);
-    int end = first;
+  private static byte[] blocksFrom(Bucket bucket, Question.Blocks wanted) {
+    int first = 0;
+    int end = bucket.blockFrom(wanted.number);
     int bytes = 0;
-    while (end < bucket.blocks.size() && bytes < wantedBytes) {
-      bytes += BLOCK_HEADER_BYTES + bucket.blocks.get(end++).bytes().length();
+    for (int turn = 0; turn <= wanted.skipped; turn++) {
+      first = end;
+      bytes = 0;
+      while (end < bucket.blocks.size() && bytes < wanted.bytes) {
+        bytes += BLOCK_HEADER_BYTES + bucket.blocks.get(end++).bytes().length();
+      }
+    }
+    List<Block> blocks = bucket.blocks.subList(first, end);
+    if (!blocks.isEmpty()) {
+      LocalFile.readAhead(blocks.stream().map(Block::bytes).toList());
     }
     ByteBuffer answer = ByteBuffer.allocate(bytes);
-    for (Block block : bucket.blocks.subList(first, end)) {
+    for (Block block : blocks) {
       answer
           .putLong(block.first())
           .putLong(block.last())

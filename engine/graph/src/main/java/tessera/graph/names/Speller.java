@@ -1,14 +1,15 @@
 package tessera.graph.names;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
-import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.graph.ids.Bits;
@@ -18,13 +19,16 @@ import tessera.graph.names.DictionaryServer.Question;
  * Finds the names of ids in any order, for one thread.
  *
  * <p>While ids ascend, it reads the dictionary through a <em>window</em> of blocks that doubles
- * with each step, and asks for the next one ahead. A block that is wanted out of order is fetched
- * alone, and the worker keeps a copy for all its threads. So no order costs more than fetching each
- * block about once, and the two kinds of access do not disturb each other.
+ * with each step, and then asks for the next few ahead. A block that is wanted out of order is
+ * fetched alone, and the worker keeps a copy for all its threads. So no order costs more than
+ * fetching each block about once, and the two kinds of access do not disturb each other.
  */
 final class Speller {
   /** Larger arrays would each take whole regions of a small heap. */
   private static final int MAX_WINDOW_BYTES = 384 << 10;
+
+  /** A window is used up in a few milliseconds, and a busy holder takes longer to answer. */
+  private static final int WINDOWS_AHEAD = 4;
 
   /** An id is in order if it is within so many blocks after the last one that was fetched. */
   private static final int NEAR_BLOCKS = 4;
@@ -99,7 +103,7 @@ final class Speller {
   private final Cursor outOfOrder = new Cursor();
   private List<Page> window = List.of();
   private int windowBytes;
-  private @Nullable Asked nextWindow;
+  private final Queue<Asked> ahead = new ArrayDeque<>();
   private byte[] buffer = {};
   private long[] prefetchedIds = {};
   private List<ByteString> prefetched = List.of();
@@ -141,7 +145,7 @@ final class Speller {
     } else if (!window.isEmpty() && window.getLast().isJustBefore(id)) {
       moveWindow(id, Math.min(2 * windowBytes, MAX_WINDOW_BYTES));
     } else if (outOfOrder.page.isJustBefore(id)) {
-      nextWindow = null;
+      ahead.clear();
       moveWindow(id, 2 * (outOfOrder.page.to - outOfOrder.page.from));
     } else {
       outOfOrder.open(fetchAlone(id));
@@ -189,29 +193,33 @@ final class Speller {
 
   private void moveWindow(long id, int bytes) {
     windowBytes = bytes;
-    window = nextWindow == null ? List.of() : pagesOf(nextWindow);
-    nextWindow = null;
+    window = ahead.isEmpty() ? List.of() : pagesOf(ahead.remove());
     if (!openInWindow(id)) {
+      ahead.clear();
       window = pagesFrom(id, bytes);
       inOrder.open(window.getFirst());
     }
     if (bytes == MAX_WINDOW_BYTES) {
-      nextWindow = ask(window.getLast().last + 1, bytes);
+      long next = window.getLast().last + 1;
+      ahead.removeIf(asked -> asked.bucket != dictionary.layout.bucketOf(next));
+      for (int more = 0; more < 2 && ahead.size() < WINDOWS_AHEAD; more++) {
+        ahead.add(ask(next, bytes, ahead.size()));
+      }
     }
   }
 
   private List<Page> pagesFrom(long id, int bytes) {
-    List<Page> pages = pagesOf(ask(id, bytes));
+    List<Page> pages = pagesOf(ask(id, bytes, 0));
     if (pages.isEmpty()) {
       throw new Dictionary.NoSuchId(id);
     }
     return pages;
   }
 
-  private Asked ask(long id, int bytes) {
+  private Asked ask(long id, int bytes, int skipped) {
     int bucket = dictionary.layout.bucketOf(id);
     long number = id - dictionary.layout.offsetOf(bucket);
-    return new Asked(bucket, dictionary.ask(bucket, new Question.Blocks(number, bytes)));
+    return new Asked(bucket, dictionary.ask(bucket, new Question.Blocks(number, bytes, skipped)));
   }
 
   private List<Page> pagesOf(Asked asked) {
