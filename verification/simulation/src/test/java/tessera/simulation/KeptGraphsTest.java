@@ -111,12 +111,13 @@ class KeptGraphsTest {
         .isEqualTo(ofImport.equals(ofJob));
   }
 
-  @Test
-  void labelsThatWereSavedAfterOneChangeSurviveTheNext() {
+  /** With that option the names are numbered anew, without the gaps that the change has left. */
+@ParameterizedTest
+@ValueSource(strings = {"", " --internal-weight 0"})
+void labelsThatWereSavedAfterOneChangeSurviveTheNext(String option) {
     keep(true);
     graphs.run("import --graph web" + CHANGES);
-    Map<String, String> labels = graphs.outputOf("components --graph web --into label");
-    assertThat(graphs.export("label")).isEqualTo(labels);
+    Map<String, String> labels = graphs.outputOf("components --graph web --into label" + option); assertThat(graphs.export("label")).isEqualTo(labels);
     graphs.write("more", "http://a.example/ http://b.example/\n");
 
     graphs.run("import --graph web --changes more");

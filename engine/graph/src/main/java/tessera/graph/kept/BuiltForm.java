@@ -1,5 +1,8 @@
 package tessera.graph.kept;
 
+import tessera.formats.edges.EdgeOptions;
+import tessera.formats.edges.LinkRules;
+import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -25,9 +28,8 @@ import tessera.protocol.Placement;
 
 /**
  * A kept graph as its import built it for {@link Graph.View#sendAlong}: the partitions' layouts and
- * the dictionary, which lie in the base after the rows. A job that would build just the same reads
- * them as they are. Any other builds from the rows, and so does another build of Tessera. So this
- * form is never converted.
+ * the dictionary, which lie in the base after the rows. A job reads as they are whichever of the two
+ * it would build just the same. Another build of Tessera reads neither, so this form is never converted.
  */
 final class BuiltForm {
   /** Where one partition's files begin in its part, and those of some buckets. */
@@ -36,7 +38,10 @@ final class BuiltForm {
   /** What the first part says of all. */
   record Whole(int build, boolean relativeWeights, byte[] description) {}
 
-  private final GraphInput input;
+  /** How much of it a job takes. The rest is built from the saved rows and names. */
+enum Reuse { NOTHING, NAMES, NAMES_AND_LAYOUT }
+
+private final GraphInput input;
   private final LoadResults results;
 
   BuiltForm(GraphInput input, LoadResults results) {
@@ -44,35 +49,22 @@ final class BuiltForm {
     this.results = results;
   }
 
-  /** The form that the job can start from, if the graph has one. */
-  Optional<Whole> within(KeptGraph kept, int partitions) {
-    return kept.summaries
-        .getFirst()
-        .built()
-        .filter(
-            whole ->
-                whole.build == Frames.BUILD
-                    && kept.summaries.size() == partitions
-                    && (input.use() == GraphInput.Use.SEND_ALONG
-                        || input.use() == GraphInput.Use.VERTICES)
-                    && (input.ids() == GraphInput.Ids.NUMBERS || kept.hasNames())
-                    && hasNoOtherOptionsThan(formOf(whole.relativeWeights)));
+Reuse reuseOf(KeptGraph kept, int partitions) {
+Optional<Whole> whole = kept.summaries.getFirst().built().filter(each -> each.build == Frames.BUILD);
+if (whole.isEmpty() || !takesSavedRowsAsTheyAre(kept)) { return Reuse.NOTHING; }
+boolean relative = whole.get().relativeWeights;
+return kept.summaries.size() == partitions && (input.use() == GraphInput.Use.SEND_ALONG || input.use() == GraphInput.Use.VERTICES)
+&& !input.undirected() && input.weighted() == relative && input.relativeWeights() == relative && input.edgeOptions().links().shaping().equals(LinkRules.Shaping.NONE)
+? Reuse.NAMES_AND_LAYOUT : Reuse.NAMES;
   }
 
-  /** Only a load from the rows applies an option, or refuses it. */
-  private boolean hasNoOtherOptionsThan(GraphInput form) {
-    return input.equals(
-        new GraphInput(
-            form.files(),
-            form.vertices(),
-            form.vertexColumn(),
-            form.undirected(),
-            form.weighted(),
-            input.use(),
-            input.ids(),
-            form.edgeOptions().withOutputFormat(input.edgeOptions().outputFormat()),
-            form.changes(),
-            input.kept()));
+/** Only the whole load applies any other option, or refuses it. */
+private boolean takesSavedRowsAsTheyAre(KeptGraph kept) {
+LinkRules.Shaping shaping = input.edgeOptions().links().shaping();
+GraphInput plain = formOf(input.relativeWeights());
+EdgeOptions options = plain.edgeOptions().withOutputFormat(input.edgeOptions().outputFormat()).withShaping(shaping);
+return input.use() != GraphInput.Use.SAVE && shaping.internalWeight() == 1 && (input.ids() == GraphInput.Ids.NUMBERS || kept.hasNames())
+&& input.equals(new GraphInput(plain.files(), plain.vertices(), plain.vertexColumn(), input.undirected(), input.weighted(), input.use(), input.ids(), options, plain.changes(), input.kept()));
   }
 
   private GraphInput formOf(boolean relativeWeights) {
@@ -81,12 +73,23 @@ final class BuiltForm {
     return relativeWeights ? plain.withRelativeWeights() : plain;
   }
 
-  /** In the driver. */
-  Loaded adopt(Steps steps, Whole whole) throws IOException {
-    return results.adopt(steps, whole.description);
+/** In the driver, in every epoch. */
+Loaded load(Steps steps, KeptGraph kept, Reuse reuse, Optional<Loaded> recorded) throws IOException {
+byte[] description = kept.summaries.getFirst().built().orElseThrow().description;
+Loaded loaded;
+if (reuse == Reuse.NAMES) {
+loaded = results.build(steps, recorded);
+} else {
+Loaded ofImport = results.adopt(steps, description);
+Map<String, Long> counts = new TreeMap<>(ofImport.counts());
+counts.keySet().retainAll(List.of("vertices", "edges", "pages", "links"));
+loaded = new Loaded(counts, new byte[0], ofImport.sizes());
+}
+results.adoptNames(steps, description);
+return loaded;
   }
 
-  /** On a worker, before a load from rows. */
+  /** On a worker, before any load. */
   void prepareToBuild() {
     results
         .edges()
@@ -94,8 +97,8 @@ final class BuiltForm {
     results.provideBuckets(_ -> {});
   }
 
-  /** On a worker, before the driver adopts the form in the epoch of this scope. */
-  void prepareToAdopt(KeptGraph kept, Whole whole, Scope scope) {
+  /** On a worker, if the layout is reused. */ void prepareLayout(KeptGraph kept) {
+Whole whole = kept.summaries.getFirst().built().orElseThrow();
     results.edges().layOutAs(formOf(whole.relativeWeights));
     results
         .edges()
@@ -104,7 +107,12 @@ final class BuiltForm {
               Offsets at = kept.summaries.get(partition).offsets();
               return kept.open(partition, file == PartitionFiles.Part.OWN ? at.own : at.external);
             });
-    Map<Integer, Supplier<InputStream>> buckets = new HashMap<>();
+    }
+
+/** On a worker, if the names are reused in the epoch of this scope. */
+void prepareNames(KeptGraph kept, Scope scope) {
+Whole whole = kept.summaries.getFirst().built().orElseThrow();
+Map<Integer, Supplier<InputStream>> buckets = new HashMap<>();
     IntStream.range(0, kept.summaries.size())
         .forEach(
             partition ->

@@ -1,5 +1,6 @@
 package tessera.graph.kept;
 
+import tessera.graph.kept.BuiltForm.Reuse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -49,7 +50,10 @@ public final class KeptGraphTable implements KernelInput {
   private static final byte LOADED_STEP = 2;
 
   /** The source is absent if the graph is read from files. */
-  private record Open(Optional<KeptInput> source, boolean adopts) {}
+  private record Open(Optional<KeptInput> source, Reuse reuse) {}
+
+/** A job stays with the way in which it first loaded, since its vertices' numbers depend on that. */
+private record Recorded(Reuse reuse, byte[] layout) {}
 
   private final GraphInput input;
   private final KeptFiles files;
@@ -58,7 +62,7 @@ public final class KeptGraphTable implements KernelInput {
   private volatile ShardReader.@Nullable Nodes nodes;
   private volatile @Nullable Attached attached;
   private volatile @Nullable Loaded loaded;
-  private volatile boolean adopted;
+  private volatile boolean keepsNumbers;
 
   /**
    * @param tableOf makes the table within, for the store that it is to read
@@ -76,27 +80,15 @@ public final class KeptGraphTable implements KernelInput {
     Optional<KeptInput> source = input.keptName().map(steps::openKept);
     source.ifPresent(kept -> files.show(new KeptGraph(kept, KeptGraph.Source.NONE)));
     source.ifPresent(_ -> files.shown().requireWritable(input));
-    // A job stays with the way in which it first loaded. What it has adopted has no layout to
-    // record.
-    boolean wasAdopted = recorded.filter(earlier -> earlier.layout().length == 0).isPresent();
-    Optional<BuiltForm.Whole> form =
-        source
-            .filter(_ -> recorded.isEmpty() || wasAdopted)
-            .flatMap(_ -> built.within(files.shown(), steps.placement().partitions()));
-    if (wasAdopted && form.isEmpty()) {
-      throw new Failure.Expected(
-          "the job began under another build of Tessera, whose layout of the kept graph this one cannot read; run it anew");
-    }
-    steps
-        .tagged(OPEN_STEP)
-        .run(Wire.encode(Open.class, new Open(source, form.isPresent())), Map.of());
-    if (form.isPresent()) {
-      Loaded found = built.adopt(steps.tagged(LOAD_STEP), form.get());
-      Map<String, Long> counts = new TreeMap<>(found.counts());
-      counts.keySet().retainAll(List.of("vertices", "edges", "pages", "links"));
-      return new Loaded(counts, new byte[0], found.sizes());
-    }
-    Loaded found = table.load(steps.tagged(LOAD_STEP), recorded);
+Optional<Recorded> first = recorded.map(each -> Wire.decode(Recorded.class, each.layout()));
+Reuse possible = source.isEmpty() ? Reuse.NOTHING : built.reuseOf(files.shown(), steps.placement().partitions());
+Reuse reuse = first.map(Recorded::reuse).orElse(possible);
+if (reuse.compareTo(possible) > 0) {
+throw new Failure.Expected("the job began under another build of Tessera, whose layout of the kept graph this one cannot read; run it anew");
+}
+steps.tagged(OPEN_STEP).run(Wire.encode(Open.class, new Open(source, reuse)), Map.of());
+Optional<Loaded> before = recorded.map(each -> new Loaded(each.counts(), first.orElseThrow().layout, each.sizes()));
+Loaded found = reuse == Reuse.NOTHING ? table.load(steps.tagged(LOAD_STEP), before) : built.load(steps.tagged(LOAD_STEP), files.shown(), reuse, before);
     if (input.kept().target().isPresent()) {
       steps.tagged(LOADED_STEP).run(Wire.encode(Loaded.class, found), Map.of());
     } else if (input.kept().writes()
@@ -104,7 +96,7 @@ public final class KeptGraphTable implements KernelInput {
       throw new BadInputException(
           "--into needs the kept graph's own vertices, which this job's options alter");
     }
-    return found;
+    return new Loaded(found.counts(), Wire.encode(Recorded.class, new Recorded(reuse, found.layout())), found.sizes());
   }
 
   @Override
@@ -120,27 +112,22 @@ public final class KeptGraphTable implements KernelInput {
     } else if (common[0] == LOADED_STEP) {
       loaded = Wire.decode(Loaded.class, command);
     } else {
-      open(Wire.decode(Open.class, command), Objects.requireNonNull(nodes), placement);
+      open(Wire.decode(Open.class, command), Objects.requireNonNull(nodes));
     }
     return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
   }
 
-  private void open(Open command, ShardReader.Nodes epoch, Placement placement) {
+  private void open(Open command, ShardReader.Nodes epoch) {
     String outage =
         "no good copy of part of the graph %s, or of a column, is within reach; \"graph list\" says which, and what the store has"
             .formatted(input.keptName().orElse(""));
     command.source.ifPresent(
         kept -> files.show(new KeptGraph(kept, new KeptReader(epoch, outage)::open)));
-    adopted = command.adopts;
-    if (adopted) {
-      built.prepareToAdopt(
-          files.shown(),
-          built.within(files.shown(), placement.partitions()).orElseThrow(),
-          epoch.scope());
-    } else {
-      built.prepareToBuild();
-    }
-  }
+keepsNumbers = command.reuse != Reuse.NOTHING;
+built.prepareToBuild();
+if (keepsNumbers) { built.prepareNames(files.shown(), epoch.scope()); }
+if (command.reuse == Reuse.NAMES_AND_LAYOUT) { built.prepareLayout(files.shown()); }
+}
 
   @Override
   public Views attach(OwnedTables tables, Placement placement, int worker) {
@@ -199,7 +186,7 @@ public final class KeptGraphTable implements KernelInput {
     final GraphInput input = KeptGraphTable.this.input;
 
     /** Present if the load has numbered a kept graph's names anew. */
-    final Optional<LongUnaryOperator> renumbering = table.renumbering().filter(_ -> !adopted);
+    final Optional<LongUnaryOperator> renumbering = table.renumbering().filter(_ -> !keepsNumbers);
 
     private final Views views;
     final Placement placement;
