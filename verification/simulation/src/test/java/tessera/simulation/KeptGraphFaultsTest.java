@@ -1,8 +1,8 @@
 package tessera.simulation;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,40 +81,47 @@ class KeptGraphFaultsTest {
   }
 
   /** The first job takes the stored layout, the second only the names, and the third neither. */
-@ParameterizedTest
-@MethodSource("fewerSeeds")
-void columnsAreExactWhileWorkersComeAndGo(int seed) {
-String job = "pagerank --iterations 20" + List.of("", " --reverse", " --internal-weight 0").get(seed % 3);
-SeededRandom random = new SeededRandom(seed);
-try (KeptGraphs graphs = withColumns(seed / 3, random.oneIn(3) ? World.SHARED + "/store" : "")) {
-graphs.run(CHANGES.get(2));
-Map<String, String> expected = graphs.outputOf(job + " --input links --ids text --changes changes --removed removed");
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void columnsAreExactWhileWorkersComeAndGo(int seed) {
+    String job =
+        "pagerank --iterations 20"
+            + List.of("", " --reverse", " --internal-weight 0").get(seed % 3);
+    SeededRandom random = new SeededRandom(seed);
+    try (KeptGraphs graphs =
+        withColumns(seed / 3, random.oneIn(3) ? World.SHARED + "/store" : "")) {
+      graphs.run(CHANGES.get(2));
+      Map<String, String> expected =
+          graphs.outputOf(job + " --input links --ids text --changes changes --removed removed");
 
-Submission running = graphs.start(job + " --graph web --into pr --output both");
-for (int fault = 0; fault < 4; fault++) {
-int seen = running.events().size() + random.below(8);
-graphs.await(() -> running.events().size() >= seen || running.state().stopped());
-List<Machine> alive = graphs.cluster.workers().stream().filter(each -> each.process().isPresent()).toList();
-Machine worker = alive.get(random.below(alive.size()));
-switch (random.below(3)) {
-case 0 -> restart(graphs.cluster, List.of(worker));
-case 1 -> graphs.cluster.addWorker();
-default -> {
-graphs.cluster.addWorker();
-graphs.cluster.giveNotice(worker, Duration.ofSeconds(25), _ -> {});
-}
-}
-}
-graphs.requireDone(running);
+      Submission running = graphs.start(job + " --graph web --into pr --output both");
+      for (int fault = 0; fault < 4; fault++) {
+        int seen = running.events().size() + random.below(8);
+        graphs.await(() -> running.events().size() >= seen || running.state().stopped());
+        List<Machine> alive =
+            graphs.cluster.workers().stream().filter(each -> each.process().isPresent()).toList();
+        Machine worker = alive.get(random.below(alive.size()));
+        switch (random.below(3)) {
+          case 0 -> restart(graphs.cluster, List.of(worker));
+          case 1 -> graphs.cluster.addWorker();
+          default -> {
+            graphs.cluster.addWorker();
+            graphs.cluster.giveNotice(worker, Duration.ofSeconds(25), _ -> {});
+          }
+        }
+      }
+      graphs.requireDone(running);
 
-assertThat(graphs.read("both")).isEqualTo(expected);
-assertThat(graphs.export("pr")).isEqualTo(expected);
-}
-}
+      assertThat(graphs.read("both")).isEqualTo(expected);
+      assertThat(graphs.export("pr")).isEqualTo(expected);
+    }
+  }
 
-static IntStream fewerSeeds() { return IntStream.range(0, SEEDS / 4); }
+  static IntStream fewerSeeds() {
+    return IntStream.range(0, SEEDS / 4);
+  }
 
-private static void strike(KeptGraphs graphs, SeededRandom random) {
+  private static void strike(KeptGraphs graphs, SeededRandom random) {
     Cluster cluster = graphs.cluster;
     switch (random.below(4)) {
       case 0 -> graphs.erase(twoOf(cluster.workers(), random));
@@ -140,6 +147,22 @@ private static void strike(KeptGraphs graphs, SeededRandom random) {
         assertThat(graphs.ask(new Request.Drain(graphs.cluster.nameOf(worker))))
             .isInstanceOf(Reply.Accepted.class);
         worker.kill();
+      }
+
+      assertThat(contentsOf(graphs)).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void damagedCopiesArePassedOver() {
+    try (KeptGraphs graphs = withColumns(1, "")) {
+      List<Object> before = contentsOf(graphs);
+
+      for (Machine worker : graphs.cluster.workers().subList(0, 2)) {
+        worker
+            .disk()
+            .filesUnder(Cluster.STATE + "/checkpoint-files")
+            .forEach(worker.disk()::corrupt);
       }
 
       assertThat(contentsOf(graphs)).isEqualTo(before);

@@ -112,12 +112,13 @@ class KeptGraphsTest {
   }
 
   /** With that option the names are numbered anew, without the gaps that the change has left. */
-@ParameterizedTest
-@ValueSource(strings = {"", " --internal-weight 0"})
-void labelsThatWereSavedAfterOneChangeSurviveTheNext(String option) {
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --internal-weight 0"})
+  void labelsThatWereSavedAfterOneChangeSurviveTheNext(String option) {
     keep(true);
     graphs.run("import --graph web" + CHANGES);
-    Map<String, String> labels = graphs.outputOf("components --graph web --into label" + option); assertThat(graphs.export("label")).isEqualTo(labels);
+    Map<String, String> labels = graphs.outputOf("components --graph web --into label" + option);
+    assertThat(graphs.export("label")).isEqualTo(labels);
     graphs.write("more", "http://a.example/ http://b.example/\n");
 
     graphs.run("import --graph web --changes more");
@@ -213,6 +214,18 @@ void labelsThatWereSavedAfterOneChangeSurviveTheNext(String option) {
 
     assertThat(job.failure()).isEmpty();
     assertThat(counted).containsExactly(602L);
+  }
+
+  @Test
+  void verticesThatAListNamesKeepTheirNames() {
+    graphs.write("hosts/vertices/part-0.txt", "0\torg.b\n1\torg.a\n5\torg.c\n");
+    graphs.write("hosts/edges/part-0.txt", "0\t1\n1\t0\n");
+    graphs.run("import --input hosts --keep web");
+
+    graphs.run("components --graph web --into label");
+
+    assertThat(graphs.export("label"))
+        .isEqualTo(Map.of("org.b", "org.b", "org.a", "org.b", "org.c", "org.c"));
   }
 
   @Test

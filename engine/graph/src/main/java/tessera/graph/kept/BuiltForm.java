@@ -1,12 +1,10 @@
 package tessera.graph.kept;
 
-import tessera.formats.edges.EdgeOptions;
-import tessera.formats.edges.LinkRules;
-import java.util.List;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,6 +17,8 @@ import tessera.core.kernel.kept.Keeper;
 import tessera.core.step.InputTable.Loaded;
 import tessera.core.step.Steps;
 import tessera.core.task.Scope;
+import tessera.formats.edges.EdgeOptions;
+import tessera.formats.edges.LinkRules;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.files.PartitionFiles;
@@ -28,8 +28,9 @@ import tessera.protocol.Placement;
 
 /**
  * A kept graph as its import built it for {@link Graph.View#sendAlong}: the partitions' layouts and
- * the dictionary, which lie in the base after the rows. A job reads as they are whichever of the two
- * it would build just the same. Another build of Tessera reads neither, so this form is never converted.
+ * the dictionary, which lie in the base after the rows. A job reads as they are whichever of the
+ * two it would build just the same. Another build of Tessera reads neither, so this form is never
+ * converted.
  */
 final class BuiltForm {
   /** Where one partition's files begin in its part, and those of some buckets. */
@@ -39,9 +40,13 @@ final class BuiltForm {
   record Whole(int build, boolean relativeWeights, byte[] description) {}
 
   /** How much of it a job takes. The rest is built from the saved rows and names. */
-enum Reuse { NOTHING, NAMES, NAMES_AND_LAYOUT }
+  enum Reuse {
+    NOTHING,
+    NAMES,
+    NAMES_AND_LAYOUT
+  }
 
-private final GraphInput input;
+  private final GraphInput input;
   private final LoadResults results;
 
   BuiltForm(GraphInput input, LoadResults results) {
@@ -49,22 +54,46 @@ private final GraphInput input;
     this.results = results;
   }
 
-Reuse reuseOf(KeptGraph kept, int partitions) {
-Optional<Whole> whole = kept.summaries.getFirst().built().filter(each -> each.build == Frames.BUILD);
-if (whole.isEmpty() || !takesSavedRowsAsTheyAre(kept)) { return Reuse.NOTHING; }
-boolean relative = whole.get().relativeWeights;
-return kept.summaries.size() == partitions && (input.use() == GraphInput.Use.SEND_ALONG || input.use() == GraphInput.Use.VERTICES)
-&& !input.undirected() && input.weighted() == relative && input.relativeWeights() == relative && input.edgeOptions().links().shaping().equals(LinkRules.Shaping.NONE)
-? Reuse.NAMES_AND_LAYOUT : Reuse.NAMES;
+  Reuse reuseOf(KeptGraph kept, int partitions) {
+    Optional<Whole> whole = kept.built();
+    if (whole.isEmpty() || !takesSavedRowsAsTheyAre(kept)) {
+      return Reuse.NOTHING;
+    }
+    boolean relative = whole.get().relativeWeights;
+    return kept.summaries.size() == partitions
+            && (input.use() == GraphInput.Use.SEND_ALONG || input.use() == GraphInput.Use.VERTICES)
+            && !input.undirected()
+            && input.weighted() == relative
+            && input.relativeWeights() == relative
+            && input.edgeOptions().links().shaping().equals(LinkRules.Shaping.NONE)
+        ? Reuse.NAMES_AND_LAYOUT
+        : Reuse.NAMES;
   }
 
-/** Only the whole load applies any other option, or refuses it. */
-private boolean takesSavedRowsAsTheyAre(KeptGraph kept) {
-LinkRules.Shaping shaping = input.edgeOptions().links().shaping();
-GraphInput plain = formOf(input.relativeWeights());
-EdgeOptions options = plain.edgeOptions().withOutputFormat(input.edgeOptions().outputFormat()).withShaping(shaping);
-return input.use() != GraphInput.Use.SAVE && shaping.internalWeight() == 1 && (input.ids() == GraphInput.Ids.NUMBERS || kept.hasNames())
-&& input.equals(new GraphInput(plain.files(), plain.vertices(), plain.vertexColumn(), input.undirected(), input.weighted(), input.use(), input.ids(), options, plain.changes(), input.kept()));
+  /** Only the whole load applies any other option, or refuses it. */
+  private boolean takesSavedRowsAsTheyAre(KeptGraph kept) {
+    LinkRules.Shaping shaping = input.edgeOptions().links().shaping();
+    GraphInput plain = formOf(input.relativeWeights());
+    EdgeOptions options =
+        plain
+            .edgeOptions()
+            .withOutputFormat(input.edgeOptions().outputFormat())
+            .withShaping(shaping);
+    return input.use() != GraphInput.Use.SAVE
+        && shaping.internalWeight() == 1
+        && (input.ids() == GraphInput.Ids.NUMBERS || kept.hasNames())
+        && input.equals(
+            new GraphInput(
+                plain.files(),
+                plain.vertices(),
+                plain.vertexColumn(),
+                input.undirected(),
+                input.weighted(),
+                input.use(),
+                input.ids(),
+                options,
+                plain.changes(),
+                input.kept()));
   }
 
   private GraphInput formOf(boolean relativeWeights) {
@@ -73,20 +102,21 @@ return input.use() != GraphInput.Use.SAVE && shaping.internalWeight() == 1 && (i
     return relativeWeights ? plain.withRelativeWeights() : plain;
   }
 
-/** In the driver, in every epoch. */
-Loaded load(Steps steps, KeptGraph kept, Reuse reuse, Optional<Loaded> recorded) throws IOException {
-byte[] description = kept.summaries.getFirst().built().orElseThrow().description;
-Loaded loaded;
-if (reuse == Reuse.NAMES) {
-loaded = results.build(steps, recorded);
-} else {
-Loaded ofImport = results.adopt(steps, description);
-Map<String, Long> counts = new TreeMap<>(ofImport.counts());
-counts.keySet().retainAll(List.of("vertices", "edges", "pages", "links"));
-loaded = new Loaded(counts, new byte[0], ofImport.sizes());
-}
-results.adoptNames(steps, description);
-return loaded;
+  /** In the driver, in every epoch. */
+  Loaded load(Steps steps, KeptGraph kept, Reuse reuse, Optional<Loaded> recorded)
+      throws IOException {
+    byte[] description = kept.built().orElseThrow().description;
+    Loaded loaded;
+    if (reuse == Reuse.NAMES) {
+      loaded = results.build(steps, recorded);
+    } else {
+      Loaded ofImport = results.adopt(steps, description);
+      Map<String, Long> counts = new TreeMap<>(ofImport.counts());
+      counts.keySet().retainAll(List.of("vertices", "edges", "pages", "links"));
+      loaded = new Loaded(counts, new byte[0], ofImport.sizes());
+    }
+    results.adoptNames(steps, description);
+    return loaded;
   }
 
   /** On a worker, before any load. */
@@ -97,8 +127,9 @@ return loaded;
     results.provideBuckets(_ -> {});
   }
 
-  /** On a worker, if the layout is reused. */ void prepareLayout(KeptGraph kept) {
-Whole whole = kept.summaries.getFirst().built().orElseThrow();
+  /** On a worker, if the layout is reused. */
+  void prepareLayout(KeptGraph kept) {
+    Whole whole = kept.built().orElseThrow();
     results.edges().layOutAs(formOf(whole.relativeWeights));
     results
         .edges()
@@ -107,12 +138,12 @@ Whole whole = kept.summaries.getFirst().built().orElseThrow();
               Offsets at = kept.summaries.get(partition).offsets();
               return kept.open(partition, file == PartitionFiles.Part.OWN ? at.own : at.external);
             });
-    }
+  }
 
-/** On a worker, if the names are reused in the epoch of this scope. */
-void prepareNames(KeptGraph kept, Scope scope) {
-Whole whole = kept.summaries.getFirst().built().orElseThrow();
-Map<Integer, Supplier<InputStream>> buckets = new HashMap<>();
+  /** On a worker, if the names are reused in the epoch of this scope. */
+  void prepareNames(KeptGraph kept, Scope scope) {
+    Whole whole = kept.built().orElseThrow();
+    Map<Integer, Supplier<InputStream>> buckets = new HashMap<>();
     IntStream.range(0, kept.summaries.size())
         .forEach(
             partition ->

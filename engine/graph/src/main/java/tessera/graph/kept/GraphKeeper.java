@@ -22,6 +22,9 @@ import tessera.protocol.Wire;
  */
 record GraphKeeper(KeptGraphTable.Attached graph, BuiltForm built, InputTable.Loaded loaded)
     implements Keeper {
+  /** The metadata has an entry for each block, and a reader holds one at a time. */
+  private static final int IDS_PER_BLOCK = 1 << 17;
+
   @Override
   public Map<String, String> pieces() {
     boolean carries =
@@ -44,7 +47,7 @@ record GraphKeeper(KeptGraphTable.Attached graph, BuiltForm built, InputTable.Lo
     var files = new PartFiles.Part(PartFiles.rowBytes(manifest), part.length(), manifest);
     part.flush();
     List<VertexOrder.Block> ids =
-        VertexOrder.write(vertices, Math.min(1 << 15, part.maxBytes() / Long.BYTES), part);
+        VertexOrder.write(vertices, Math.min(IDS_PER_BLOCK, part.maxBytes() / Long.BYTES), part);
     return Wire.encode(
         KeptGraph.Summary.class,
         new KeptGraph.Summary(

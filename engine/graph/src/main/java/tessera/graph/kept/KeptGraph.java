@@ -12,6 +12,7 @@ import tessera.core.step.KeptInput;
 import tessera.graph.GraphInput;
 import tessera.graph.saved.PartFiles;
 import tessera.graph.saved.UnwritableIds;
+import tessera.protocol.Frames;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Wire;
 
@@ -84,6 +85,11 @@ final class KeptGraph {
         && input.changes().locations().isEmpty()) {
       throw new BadInputException(input.location() + ": " + problem.get());
     }
+  }
+
+  /** Present if it has a built form that this build reads. */
+  Optional<BuiltForm.Whole> built() {
+    return summaries.getFirst().built.filter(whole -> whole.build() == Frames.BUILD);
   }
 
   boolean hasNames() {

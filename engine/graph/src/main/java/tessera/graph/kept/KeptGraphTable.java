@@ -1,6 +1,5 @@
 package tessera.graph.kept;
 
-import tessera.graph.kept.BuiltForm.Reuse;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -8,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +30,7 @@ import tessera.core.table.OwnedTables;
 import tessera.core.table.dense.DenseKeys;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.kept.BuiltForm.Reuse;
 import tessera.graph.names.AnyIdGraphTable;
 import tessera.graph.names.LoadResults;
 import tessera.protocol.Failure;
@@ -52,8 +51,10 @@ public final class KeptGraphTable implements KernelInput {
   /** The source is absent if the graph is read from files. */
   private record Open(Optional<KeptInput> source, Reuse reuse) {}
 
-/** A job stays with the way in which it first loaded, since its vertices' numbers depend on that. */
-private record Recorded(Reuse reuse, byte[] layout) {}
+  /**
+   * A job stays with the way in which it first loaded, since its vertices' numbers depend on that.
+   */
+  private record Recorded(Reuse reuse, byte[] layout) {}
 
   private final GraphInput input;
   private final KeptFiles files;
@@ -80,15 +81,28 @@ private record Recorded(Reuse reuse, byte[] layout) {}
     Optional<KeptInput> source = input.keptName().map(steps::openKept);
     source.ifPresent(kept -> files.show(new KeptGraph(kept, KeptGraph.Source.NONE)));
     source.ifPresent(_ -> files.shown().requireWritable(input));
-Optional<Recorded> first = recorded.map(each -> Wire.decode(Recorded.class, each.layout()));
-Reuse possible = source.isEmpty() ? Reuse.NOTHING : built.reuseOf(files.shown(), steps.placement().partitions());
-Reuse reuse = first.map(Recorded::reuse).orElse(possible);
-if (reuse.compareTo(possible) > 0) {
-throw new Failure.Expected("the job began under another build of Tessera, whose layout of the kept graph this one cannot read; run it anew");
-}
-steps.tagged(OPEN_STEP).run(Wire.encode(Open.class, new Open(source, reuse)), Map.of());
-Optional<Loaded> before = recorded.map(each -> new Loaded(each.counts(), first.orElseThrow().layout, each.sizes()));
-Loaded found = reuse == Reuse.NOTHING ? table.load(steps.tagged(LOAD_STEP), before) : built.load(steps.tagged(LOAD_STEP), files.shown(), reuse, before);
+    Optional<Recorded> first = recorded.map(each -> Wire.decode(Recorded.class, each.layout()));
+    Reuse possible =
+        source.isEmpty()
+            ? Reuse.NOTHING
+            : built.reuseOf(files.shown(), steps.placement().partitions());
+    Reuse reuse = first.map(Recorded::reuse).orElse(possible);
+    if (reuse.compareTo(possible) > 0) {
+      throw new Failure.Expected(
+          "the job began under another build of Tessera, whose layout of the kept graph this one cannot read; run it anew");
+    }
+    if (recorded.isEmpty() && input.kept().target().isEmpty() && files.shown().built().isEmpty()) {
+      steps.note(
+          "The graph has no layout for this build of Tessera, so every job builds one; \"run import --graph %s\" keeps a new one"
+              .formatted(input.keptName().orElseThrow()));
+    }
+    steps.tagged(OPEN_STEP).run(Wire.encode(Open.class, new Open(source, reuse)), Map.of());
+    Optional<Loaded> before =
+        recorded.map(each -> new Loaded(each.counts(), first.orElseThrow().layout, each.sizes()));
+    Loaded found =
+        reuse == Reuse.NOTHING
+            ? table.load(steps.tagged(LOAD_STEP), before)
+            : built.load(steps.tagged(LOAD_STEP), files.shown(), reuse, before);
     if (input.kept().target().isPresent()) {
       steps.tagged(LOADED_STEP).run(Wire.encode(Loaded.class, found), Map.of());
     } else if (input.kept().writes()
@@ -96,7 +110,10 @@ Loaded found = reuse == Reuse.NOTHING ? table.load(steps.tagged(LOAD_STEP), befo
       throw new BadInputException(
           "--into needs the kept graph's own vertices, which this job's options alter");
     }
-    return new Loaded(found.counts(), Wire.encode(Recorded.class, new Recorded(reuse, found.layout())), found.sizes());
+    return new Loaded(
+        found.counts(),
+        Wire.encode(Recorded.class, new Recorded(reuse, found.layout())),
+        found.sizes());
   }
 
   @Override
@@ -123,11 +140,15 @@ Loaded found = reuse == Reuse.NOTHING ? table.load(steps.tagged(LOAD_STEP), befo
             .formatted(input.keptName().orElse(""));
     command.source.ifPresent(
         kept -> files.show(new KeptGraph(kept, new KeptReader(epoch, outage)::open)));
-keepsNumbers = command.reuse != Reuse.NOTHING;
-built.prepareToBuild();
-if (keepsNumbers) { built.prepareNames(files.shown(), epoch.scope()); }
-if (command.reuse == Reuse.NAMES_AND_LAYOUT) { built.prepareLayout(files.shown()); }
-}
+    keepsNumbers = command.reuse != Reuse.NOTHING;
+    built.prepareToBuild();
+    if (keepsNumbers) {
+      built.prepareNames(files.shown(), epoch.scope());
+    }
+    if (command.reuse == Reuse.NAMES_AND_LAYOUT) {
+      built.prepareLayout(files.shown());
+    }
+  }
 
   @Override
   public Views attach(OwnedTables tables, Placement placement, int worker) {

@@ -58,34 +58,40 @@ public record LoadResults(AnyIdGraphTable table) {
     }
   }
 
-  /**
-   * In the driver, in every epoch in place of a load of the edges.
-   */
+  /** In the driver, in every epoch in place of a load of the edges. */
   public Loaded adopt(Steps steps, byte[] description) throws IOException {
     Description built = Wire.decode(Description.class, description);
     Steps ofEdges = steps.tagged(AnyIdGraphTable.EDGES_STEP);
     return edges().adopt(ofEdges, GraphTable.stagesOf(ofEdges), built.edges);
-}
+  }
 
-/** Instead of that: builds the edges from the saved rows, whose ids stay as the dictionary has them. */
-public Loaded build(Steps steps, Optional<Loaded> recorded) throws IOException {
-return edges().load(steps.tagged(AnyIdGraphTable.EDGES_STEP), recorded);
-}
+  /**
+   * Instead of that: builds the edges from the saved rows, whose ids stay as the dictionary has
+   * them.
+   */
+  public Loaded build(Steps steps, Optional<Loaded> recorded) throws IOException {
+    return edges().load(steps.tagged(AnyIdGraphTable.EDGES_STEP), recorded);
+  }
 
-/** After either: tells the workers of the dictionary. Its buckets are not read until names are wanted. */
-public void adoptNames(Steps steps, byte[] description) {
-Wire.decode(Description.class, description).dictionary.ifPresent(
-        old -> {
-          // In order, as the ranges are, so that most names are spelt where they are read.
-          int[] holders = new int[old.holders().length];
-          Arrays.setAll(
-              holders,
-              bucket -> (int) ((long) bucket * steps.placement().workers() / holders.length));
-          var layout =
-              new Dictionary.Layout(
-                  old.stage(), old.buckets(), old.firstIds(), holders, old.numbered());
-          WorkerNames.announce(steps.tagged(AnyIdGraphTable.NAMES_STEP), layout, Optional.empty());
-        });
-    
+  /**
+   * After either: tells the workers of the dictionary. Its buckets are not read until names are
+   * wanted.
+   */
+  public void adoptNames(Steps steps, byte[] description) {
+    Wire.decode(Description.class, description)
+        .dictionary
+        .ifPresent(
+            old -> {
+              // In order, as the ranges are, so that most names are spelt where they are read.
+              int[] holders = new int[old.holders().length];
+              Arrays.setAll(
+                  holders,
+                  bucket -> (int) ((long) bucket * steps.placement().workers() / holders.length));
+              var layout =
+                  new Dictionary.Layout(
+                      old.stage(), old.buckets(), old.firstIds(), holders, old.numbered());
+              WorkerNames.announce(
+                  steps.tagged(AnyIdGraphTable.NAMES_STEP), layout, Optional.empty());
+            });
   }
 }
