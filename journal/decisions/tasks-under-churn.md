@@ -29,7 +29,7 @@ With replicas a recovery takes 2 to 3 s, most of it the cold replacement's layou
 
 On those 16 machines the merge of names took 94 s, of which a worker computed for 56. So a thread's next task now fetches while one computes, and a holder reads adjacent blocks from its disk at once.
 **The next run's merge took 116 s**, and building took 18 s against 22. That build also had smaller blocks of names, so the cause is not known.
-By estimate, eight fetched buckets took 2.2 GB where 2 fit, and the rest was read back in small direct reads. Fetching ahead is now limited to inputs that fit, which leaves out that merge. The limit has not been timed. If paired runs show under 5%, it should all go.
+By estimate, eight fetched buckets took 2.2 GB where 2 fit, and the rest was read back in small direct reads. Fetching ahead [has since been removed](merge-at-scale.md).
 
 ## Room
 

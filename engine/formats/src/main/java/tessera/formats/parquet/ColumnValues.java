@@ -227,8 +227,9 @@ sealed interface ColumnValues {
         int shared =
             ShortStrings.shared(text, starts[i], text, start, Math.min(length, start - starts[i]));
         prefixLengths[count + i] = shared;
-        suffixLengths[count + i] = length - shared;
-        ShortStrings.append(text, start + shared, length - shared, suffixes);
+        int rest = length - shared;
+        suffixLengths[count + i] = rest;
+        ShortStrings.append(text, start + shared, rest, suffixes);
       }
     }
 
