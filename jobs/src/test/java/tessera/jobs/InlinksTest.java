@@ -47,7 +47,7 @@ class InlinksTest {
             .map(link -> prefix + link.from + " " + prefix + link.to + "\n")
             .collect(joining()));
     Comparator<Integer> byLinks =
-        Comparator.comparing(page -> -links.stream().filter(link -> link.to == page).count());
+        Comparator.comparingLong(page -> -links.stream().filter(link -> link.to == page).count());
     List<String> expected =
         links.stream()
             .flatMap(link -> Stream.of(link.from, link.to))

@@ -14,7 +14,12 @@ import tessera.graph.VertexIds;
 
 /** Chooses and writes pages' sources. Text ids may be on other workers, so lines go in batches. */
 final class BestSources {
-  private static final int IDS_PER_BATCH = 1 << 14;
+  /** A batch reads each block of names once. Those of all cores take about a 16th of the heap. */
+  private static final int IDS_PER_BATCH =
+      Math.clamp(
+          Runtime.getRuntime().maxMemory() / Runtime.getRuntime().availableProcessors() / 4096,
+          1 << 14,
+          1 << 20);
 
   private record Source(long id, double score) {}
 

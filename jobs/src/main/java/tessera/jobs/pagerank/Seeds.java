@@ -1,13 +1,13 @@
 package tessera.jobs.pagerank;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.DoubleSummaryStatistics;
 import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
-import java.util.stream.IntStream;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
@@ -79,7 +79,7 @@ final class Seeds {
   private final LongAggregate absent;
   private final LongAggregate found;
   private final Aggregate<Long> leastHeapBytes;
-  private final Derived<OwnSeeds> own;
+  private final Derived<BitSet> own;
   private final Kernel<Codec.Nothing> markPages;
   private final Kernel<Codec.Nothing> markSeeds;
   private final Kernel<Codec.Nothing> keep;
@@ -99,9 +99,7 @@ final class Seeds {
     absent = tables.longAggregate("absent-seeds", Merge.sum());
     found = tables.longAggregate("found-seeds", Merge.sum());
     leastHeapBytes = tables.aggregate("least-heap", Codec.LONG, Math::min);
-    own =
-        tables.derived(
-            "own-seeds", partition -> new OwnSeeds(partition.of(words), partition.of(links)));
+    own = tables.derived("own-seeds", this::indexesOfSeeds);
     keep = tables.kernel("keep-seeds", this::keep);
     markPages =
         tables.kernel(
@@ -148,11 +146,10 @@ final class Seeds {
     if (seeds.isEmpty()) {
       return _ -> 1;
     }
-    OwnSeeds own = partition.get(seeds.get().own);
-    Graph.View pages = partition.of(seeds.get().links);
+    BitSet own = partition.get(seeds.get().own);
     DoubleTable.View weights = partition.of(seeds.get().weights);
     return page -> {
-      if (!own.contains(page.id(), pages)) {
+      if (!own.get(page.index())) {
         return 0;
       }
       double weight = weights.get(page.id());
@@ -236,6 +233,13 @@ final class Seeds {
     partition.update(leastHeapBytes, Runtime.getRuntime().maxMemory());
   }
 
+  private BitSet indexesOfSeeds(Partition partition) {
+    Graph.View pages = partition.of(links);
+    long[] bits = new long[Math.ceilDiv(pages.size(), Long.SIZE)];
+    Arrays.setAll(bits, word -> partition.of(words).get(pages.idAt(word * Long.SIZE)));
+    return BitSet.valueOf(bits);
+  }
+
   private void keep(Partition partition) {
     Graph.View pages = partition.of(links);
     LongTable.View kept = partition.of(words);
@@ -302,47 +306,6 @@ final class Seeds {
         }
       }
       count = 0;
-    }
-  }
-
-  /** The {@link #words} of one partition that have any seed. */
-  private static final class OwnSeeds {
-    private final int[] firstIndexes;
-
-    /** With their signs flipped, so that they ascend as signed numbers. */
-    private final long[] firstIds;
-
-    private final long[] bits;
-
-    OwnSeeds(LongTable.View words, Graph.View pages) {
-      firstIndexes =
-          IntStream.range(0, Math.ceilDiv(pages.size(), Long.SIZE))
-              .map(word -> word * Long.SIZE)
-              .filter(index -> words.get(pages.idAt(index)) != 0)
-              .toArray();
-      long[] ids = Arrays.stream(firstIndexes).mapToLong(pages::idAt).toArray();
-      firstIds = Arrays.stream(ids).map(id -> id ^ Long.MIN_VALUE).toArray();
-      bits = Arrays.stream(ids).map(words::get).toArray();
-    }
-
-    /** It does without {@link Graph.View#indexOf}, whose directory takes four bytes a page. */
-    boolean contains(long id, Graph.View pages) {
-      int place = Arrays.binarySearch(firstIds, id ^ Long.MIN_VALUE);
-      int word = place >= 0 ? place : ~place - 1;
-      if (word < 0) {
-        return false;
-      }
-      int index = firstIndexes[word];
-      int last = index + Long.SIZE - 1 - Long.numberOfLeadingZeros(bits[word]);
-      if (Long.compareUnsigned(id, pages.idAt(last)) > 0) {
-        return false;
-      }
-      for (int step = Long.SIZE / 2; step > 0; step /= 2) {
-        if (index + step <= last && Long.compareUnsigned(pages.idAt(index + step), id) <= 0) {
-          index += step;
-        }
-      }
-      return (bits[word] >>> (index % Long.SIZE) & 1) != 0;
     }
   }
 }

@@ -65,6 +65,22 @@ class SeedSetsTest {
   }
 
   @Test
+  void soDoSetsThatFillWholeCacheLines() {
+    tester.file(
+        "sets",
+        IntStream.range(10, 26).mapToObj(set -> set + " " + set + " 1\n").collect(joining()));
+    JobResult together = run("--iterations 4 --seeds sets");
+
+    tester.crashRuns(0);
+    for (int set : new int[] {10, 17, 25}) {
+      tester.file("one", set + "\n");
+      Map<String, String> column = new HashMap<>(together.byKey());
+      column.replaceAll((_, ranks) -> ranks.split(" ", -1)[set - 10]);
+      assertThat(column).isEqualTo(run("--iterations 4 --seeds one").byKey());
+    }
+  }
+
+  @Test
   void aToleranceWaitsForTheSlowestSet() {
     String options = "--weighted --tolerance 1e-7 --seeds ";
     JobResult together = run(options + "sets");

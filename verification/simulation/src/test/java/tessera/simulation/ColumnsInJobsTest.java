@@ -37,7 +37,7 @@ class ColumnsInJobsTest {
     for (int sign : new int[] {-1, 1}) {
       for (int count : new int[] {1, 100, 333, 650, 701}) {
         Comparator<Integer> order =
-            Comparator.comparing(id -> sign * values[Math.floorMod(id, 7)] + 0.0);
+            Comparator.comparingDouble(id -> sign * values[Math.floorMod(id, 7)] + 0.0);
         assertThat(
                 graphs.outputOf(
                     "export --graph web --columns x --top "
