@@ -1,5 +1,6 @@
 package tessera.graph;
 
+import tessera.core.input.ScratchSpace;
 import tessera.api.BadInputException;
 
 /**
@@ -17,12 +18,20 @@ import tessera.api.BadInputException;
  * }</pre>
  */
 public final class EdgeBatch {
-  private static final int EDGES = 1 << 15;
-  private static final int MAX_DEGREE = Integer.MAX_VALUE - 2 * EDGES;
+  /** A fetch asks every worker, and a request costs as much as some thousands of keys. */
+private static final int MAX_EDGES = 200_000;
+
+private static final int MIN_EDGES = 1 << 12;
+
+/** With what a kernel fetches and derives. */
+private static final int BYTES_PER_EDGE = 256;
+
+  private static final int MAX_DEGREE = Integer.MAX_VALUE - 2 * MAX_EDGES;
 
   private final Graph.View graph;
   private final int[] indexes;
-  private final int[] starts;
+  private final int edges;
+private final int[] starts;
   private long[] targets = {};
   private double[] weights = {};
   private int first;
@@ -32,15 +41,17 @@ public final class EdgeBatch {
   public EdgeBatch(Graph.View graph, int[] indexes) {
     this.graph = graph;
     this.indexes = indexes;
-    starts = new int[Math.min(EDGES, indexes.length) + 1];
+    long bytes = indexes.length == 0 ? 0 : ((ScratchSpace) graph).bufferBytes();
+edges = Math.clamp(bytes / BYTES_PER_EDGE, MIN_EDGES, MAX_EDGES);
+starts = new int[Math.min(edges, indexes.length) + 1];
   }
 
   /** Moves on to the next vertices, if any are left. */
   public boolean next() {
     first += rows;
     rows = 0;
-    for (int most = Math.min(EDGES, indexes.length - first);
-        rows < most && starts[rows] < EDGES;
+    for (int most = Math.min(edges, indexes.length - first);
+        rows < most && starts[rows] < edges;
         rows++) {
       long degree = graph.outDegreeAt(index(rows));
       if (degree > MAX_DEGREE) {
@@ -52,7 +63,7 @@ public final class EdgeBatch {
     }
     targets = new long[starts[rows]];
     if (weights.length < targets.length) {
-      weights = new double[targets.length + Math.min(targets.length, EDGES) / 8];
+      weights = new double[targets.length + Math.min(targets.length, edges) / 8];
     }
     for (int row = 0; row < rows; row++) {
       graph.copyEdges(index(row), targets, weights, starts[row]);

@@ -197,7 +197,7 @@ public final class Communities {
       gain = 0;
       for (int turn = 0; turn < Turn.PER_SWEEP; turn++) {
         controller.round(
-            level.move, new Turn(objective, salt, sweep, turn, fromSingletons ? 2 : 1));
+            level.move, new Turn(objective, salt, sweep, turn, sweep > 0 || !fromSingletons));
         gain += controller.get(hierarchy.gain()) * objective.maxGain();
       }
       total += gain;
@@ -212,7 +212,7 @@ public final class Communities {
     for (int sweep = 0; sweep < MAX_JOINING_SWEEPS && blocked > joined; sweep++) {
       blocked = 0;
       for (int turn = 0; turn < Turn.PER_SWEEP; turn++) {
-        controller.round(level.join, new Turn(objective, salt, sweep, turn, 0));
+        controller.round(level.join, new Turn(objective, salt, sweep, turn, false));
         joined += controller.get(hierarchy.vertices());
         blocked += controller.get(hierarchy.blocked());
       }
@@ -231,7 +231,7 @@ public final class Communities {
 
   private void findSmallest(Partition partition) {
     long signFlip = signFlip(partition);
-    first.openNominations(partition);
+    
     partition
         .of(hierarchy.tops())
         .forEach((id, offset) -> first.nominate(partition, id + offset, id ^ signFlip));

@@ -88,7 +88,9 @@ final class LastLevels {
       }
     }
     int[] labels = communities.build().mapToInt(ids::placeOf).toArray();
-    partition.update(found, whole.finish(labels));
+    // A second iteration costs little here, and gains much where communities are weak.
+whole.finish(labels);
+partition.update(found, whole.finish(labels));
     // Any of the level's ids will do for a community, as long as no other has it.
     for (int vertex = 0; vertex < labels.length; vertex++) {
       long id = ids.labels[vertex];

@@ -40,10 +40,10 @@ final class Level {
   final Labelling groups;
 
   /**
-   * The {@link Turn#time} at which each vertex, or a neighbour, last moved. When the moves are over
+   * How much weight each vertex's neighbours may move before it must look again. When the moves are over
    * it holds the {@linkplain #nominate nominations}, since a table takes 30 bytes a vertex.
    */
-  private final LongTable disturbed;
+  private final LongTable slack;
 
   private final Derived<Volumes> volumes;
   private final Derived<Schedule> schedules;
@@ -54,7 +54,7 @@ final class Level {
     String name = graph.name();
     communities = Labelling.declare(tables, name + "-community", graph);
     groups = Labelling.declare(tables, name + "-group", graph);
-    disturbed = tables.longs(name + "-disturbed", graph.vertices(), Merge.max());
+    slack = tables.longs(name + "-slack", graph.vertices(), Merge.sum());
     volumes = tables.derived(name + "-volumes", _ -> new Volumes());
     schedules =
         tables.derived(name + "-schedule", partition -> new Schedule(partition.of(graph).size()));
@@ -72,7 +72,7 @@ final class Level {
   private void start(Partition partition, double scale) {
     communities.clear(partition);
     groups.clear(partition);
-    partition.clear(disturbed);
+    partition.clear(slack);
     if (isFirst()) {
       Graph.View own = partition.of(graph);
       long[] all = volumesOf(partition, scale).all;
@@ -99,12 +99,12 @@ final class Level {
   private void move(Partition partition, Turn turn) {
     Schedule schedule = partition.get(schedules);
     long[] ids = schedule.idsOf(turn, partition.of(graph));
-    long[] times = partition.of(disturbed).fetch(ids).await();
+    long[] left = partition.of(slack).fetch(ids).await();
     Tally tally = new Tally();
     forEachBatch(
         partition,
         turn.objective(),
-        schedule.select(turn, place -> turn.visits(ids[place], times[place])),
+        schedule.select(turn, place -> left[place] <= 0),
         rows -> move(partition, turn, rows, tally));
   }
 
@@ -120,25 +120,20 @@ final class Level {
     for (int row = 0; row < labels.length; row++) {
       if (choices.rises[row] > 0) {
         partition.update(hierarchy.gain(), turn.objective().gainOf(choices.rises[row]));
-        if (turn.disturbs()) {
-          disturb(partition.of(disturbed), rows, row, ofTargets, choices.best[row], turn.time());
-        }
-      }
-    }
-  }
+        } }
+if (turn.prunes()) {
+LongTable.View view = partition.of(slack);
+long[] left = view.fetch(rows.ids).await();
+for (int row = 0; row < labels.length; row++) {
+if (choices.rises[row] > 0) { disturb(view, rows, row, ofTargets, labels[row], choices.best[row]); } else { view.update(rows.ids[row], (long) Math.max(0, choices.margins[row]) + 1 - left[row]); }
+} } }
 
-  /** The vertex looks again itself too, in case a neighbour has just moved. */
-  private static void disturb(
-      LongTable.View times, Rows rows, int row, long[] ofTargets, long community, long time) {
-    times.update(rows.ids[row], time);
-    for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
-      if (ofTargets[edge] != community) {
-        times.update(rows.targets[edge], time);
-      }
-    }
-  }
+/** The vertex itself is left without slack, in case a neighbour has just moved too. */
+private static void disturb(LongTable.View view, Rows rows, int row, long[] ofTargets, long from, long to) {
+for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
+if (ofTargets[edge] != to) { view.update(rows.targets[edge], (long) rows.units[edge] * (ofTargets[edge] == from ? -2 : -1)); } } }
 
-  private void join(Partition partition, Turn turn) {
+private void join(Partition partition, Turn turn) {
     Schedule schedule = partition.get(schedules);
     long[] all = volumesOf(partition, turn.objective().scale()).all;
     // A group's volume differs from its first vertex's once that has left, or another has come.
@@ -207,7 +202,7 @@ final class Level {
   private void retire(Partition partition, Retiring retiring) {
     Graph.View own = partition.of(graph);
     Objective objective = retiring.objective;
-    openNominations(partition);
+    
     if (isFirst()) {
       partition.clear(hierarchy.tops());
     }
@@ -258,18 +253,13 @@ final class Level {
     edges.flush();
   }
 
-  /** Every partition calls this in the round that nominates. */
-  void openNominations(Partition partition) {
-    partition.clear(disturbed);
-  }
-
-  /** Offers a number as the new name of a set of vertices. */
+  /** Offers a number as the new name of a set of vertices. Of several puts, the greatest wins. */
   void nominate(Partition partition, long label, long name) {
-    partition.of(disturbed).update(label, ~name);
+    partition.of(slack).put(label, ~name);
   }
 
   long[] leastNominated(Partition partition, long[] labels) {
-    return Arrays.stream(partition.of(disturbed).fetch(labels).await())
+    return Arrays.stream(partition.of(slack).fetch(labels).await())
         .map(bits -> ~bits)
         .toArray();
   }

@@ -47,14 +47,14 @@ final class Schedule {
   private void deal(Turn turn, Graph.View graph) {
     Arrays.fill(starts, 0);
     for (int index = 0; index < ids.length; index++) {
-      starts[turn.numberOf(graph.idAt(index), sweep)]++;
+      starts[turn.numberOf(graph.idAt(index))]++;
     }
     for (int number = 0; number < Turn.PER_SWEEP; number++) {
       starts[number + 1] += starts[number];
     }
     for (int index = ids.length - 1; index >= 0; index--) {
       long id = graph.idAt(index);
-      int place = --starts[turn.numberOf(id, sweep)];
+      int place = --starts[turn.numberOf(id)];
       indexes[place] = index;
       ids[place] = id;
     }
