@@ -6,9 +6,10 @@
 
 import sys
 from pathlib import Path
+from typing import Any
 
 
-def with_igraph(job, file):
+def with_igraph(job: str, file: str) -> Any:
     import igraph
 
     graph = igraph.Graph.Read_Edgelist(file, directed=False)
@@ -17,7 +18,7 @@ def with_igraph(job, file):
     return graph.community_leiden(objective_function="modularity", n_iterations=2).membership
 
 
-def with_networkit(job, file):
+def with_networkit(job: str, file: str) -> Any:
     import networkit
 
     graph = networkit.graphio.EdgeListReader(" ", 0).read(file)
@@ -27,7 +28,7 @@ def with_networkit(job, file):
     return networkit.community.ParallelLeiden(graph, iterations=2).run().getPartition().getVector()
 
 
-def judge(file, outputs):
+def judge(file: str, outputs: tuple[str, ...]) -> None:
     import igraph
     import numpy
 
@@ -45,7 +46,7 @@ def judge(file, outputs):
         print(f"{Path(output).name}: modularity={modularity:.6f} disconnected_pieces={extra}")
 
 
-def main(command, *arguments):
+def main(command: str, *arguments: str) -> None:
     if command == "modularity":
         judge(arguments[0], arguments[1:])
         return

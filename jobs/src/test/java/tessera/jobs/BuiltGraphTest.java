@@ -142,7 +142,7 @@ class BuiltGraphTest {
         edges.stream()
             .sorted(
                 Comparator.comparing(Edge::target, Long::compareUnsigned)
-                    .thenComparing(Edge::weight))
+                    .thenComparingDouble(Edge::weight))
             .collect(Collectors.groupingBy(Edge::source))
             .values()
             .stream()

@@ -81,7 +81,7 @@ class DedupTest {
 
     Map<String, String> groups = alone.byKey();
     Comparator<String> order =
-        ids.equals("text") ? Comparator.naturalOrder() : Comparator.comparing(Long::parseLong);
+        ids.equals("text") ? Comparator.naturalOrder() : Comparator.comparingLong(Long::parseLong);
     for (int i = 0; i < texts.size(); i++) {
       String group = groups.get(prefix + i);
       assertThat(group)

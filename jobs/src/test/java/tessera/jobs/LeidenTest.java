@@ -30,13 +30,19 @@ class LeidenTest {
   /** The last column is the mean of igraph's community_leiden over 20 runs on the same edges. */
   @ParameterizedTest
   @CsvSource({
-    "false, 1, 0, 0.6505",
-    "true, 1, 4K, 0.6509",
-    "false, 4, 0, 0.5856",
-    "true, 0.3, 2M, 0.7260"
+    "1, false, 1, 0, 0.6505",
+    "1, true, 1, 4K, 0.6509",
+    "1, false, 4, 0, 0.5856",
+    "1, true, 0.3, 2M, 0.7260",
+    "3, true, 1, 10K, 0.3266"
   })
   void communitiesAreConnectedAndAsGoodAsIgraphs(
-      boolean weighted, double resolution, String sequential, double ofIgraph, JobTester tester) {
+      int thirds,
+      boolean weighted,
+      double resolution,
+      String sequential,
+      double ofIgraph,
+      JobTester tester) {
     Stream<String> options =
         Stream.of(
             "--input=links",
@@ -45,7 +51,7 @@ class LeidenTest {
             "--weighted");
     JobResult result =
         tester
-            .file("links", planted(3000, ""))
+            .file("links", planted(3000, thirds, ""))
             .crashRuns(0)
             .run(Leiden::new, options.limit(weighted ? 4 : 3).toArray(String[]::new));
     Map<String, String> labels = result.byKey();
@@ -53,7 +59,7 @@ class LeidenTest {
     Map<String, Double> volumes = new HashMap<>();
     double inside = 0;
     double total = 0;
-    for (String[] edge : planted(3000, "").lines().map(line -> line.split(" ")).toList()) {
+    for (String[] edge : planted(3000, thirds, "").lines().map(line -> line.split(" ")).toList()) {
       double weight = weighted ? Double.parseDouble(edge[2]) : 1;
       Graphs.addEdgeWithVertices(graph, edge[0], edge[1], weight);
       volumes.merge(labels.get(edge[0]), weight, Double::sum);
@@ -81,7 +87,7 @@ class LeidenTest {
               assertThat(
                       new ConnectivityInspector<>(new AsSubgraph<>(graph, members)).isConnected())
                   .isTrue();
-              assertThat(members.stream().min(Comparator.comparing(Long::parseLong)))
+              assertThat(members.stream().min(Comparator.comparingLong(Long::parseLong)))
                   .contains(label);
             });
   }
@@ -92,7 +98,7 @@ class LeidenTest {
     String[] options = {"--input=links", "--weighted", "--ids=" + ids, "--sequential-edges=600"};
     List<String> alone =
         tester
-            .file("links", planted(400, prefix))
+            .file("links", planted(400, 1, prefix))
             .workers(1)
             .partitions(1)
             .crashRuns(0)
@@ -137,15 +143,17 @@ class LeidenTest {
             (id, label) -> assertThat(Long.parseLong(label)).isEqualTo(Long.parseLong(id) & -2));
   }
 
-  /** Communities of growing sizes, with loops and repeats. A third of the edges lead to hubs. */
-  private static String planted(int vertices, String prefix) {
+  /**
+   * Communities of growing sizes, with loops and repeats. So many thirds of the edges lead to hubs.
+   */
+  private static String planted(int vertices, int thirds, String prefix) {
     StringBuilder lines = new StringBuilder();
     for (long edge = 0; edge < 6L * vertices; edge++) {
       long hash = Partitioner.mix(edge + 1) >>> 1;
       long source = edge % vertices;
       long root = (long) Math.sqrt((double) source);
       long target =
-          hash % 3 == 0
+          hash % 3 < thirds
               ? ((hash >> 8) % vertices) >> (hash % 7)
               : root * root + (hash >> 8) % (2 * root + 1);
       lines.append(

@@ -1,7 +1,7 @@
 package tessera.graph;
 
-import tessera.core.input.ScratchSpace;
 import tessera.api.BadInputException;
+import tessera.core.input.ScratchSpace;
 
 /**
  * The edges of some of a partition's vertices, in arrays, so that a kernel can fetch the values of
@@ -19,19 +19,19 @@ import tessera.api.BadInputException;
  */
 public final class EdgeBatch {
   /** A fetch asks every worker, and a request costs as much as some thousands of keys. */
-private static final int MAX_EDGES = 200_000;
+  private static final int MAX_EDGES = 200_000;
 
-private static final int MIN_EDGES = 1 << 12;
+  private static final int MIN_EDGES = 1 << 12;
 
-/** With what a kernel fetches and derives. */
-private static final int BYTES_PER_EDGE = 256;
+  /** With what a kernel fetches and derives. */
+  private static final int BYTES_PER_EDGE = 256;
 
   private static final int MAX_DEGREE = Integer.MAX_VALUE - 2 * MAX_EDGES;
 
   private final Graph.View graph;
   private final int[] indexes;
   private final int edges;
-private final int[] starts;
+  private final int[] starts;
   private long[] targets = {};
   private double[] weights = {};
   private int first;
@@ -42,8 +42,8 @@ private final int[] starts;
     this.graph = graph;
     this.indexes = indexes;
     long bytes = indexes.length == 0 ? 0 : ((ScratchSpace) graph).bufferBytes();
-edges = Math.clamp(bytes / BYTES_PER_EDGE, MIN_EDGES, MAX_EDGES);
-starts = new int[Math.min(edges, indexes.length) + 1];
+    edges = Math.clamp(bytes / BYTES_PER_EDGE, MIN_EDGES, MAX_EDGES);
+    starts = new int[Math.min(edges, indexes.length) + 1];
   }
 
   /** Moves on to the next vertices, if any are left. */

@@ -10,14 +10,17 @@ final class Choices {
   /** By how much each vertex's score rises; 0 if it stays. */
   final double[] rises;
 
-  /** For each vertex that stays, how far all other labels' scores are below its own, even if its own volume should double. */
-final double[] margins;
+  /**
+   * For each vertex that stays, how far all other labels' scores are below its own, even if its own
+   * volume should double.
+   */
+  final double[] margins;
 
-private final Objective objective;
+  private final Objective objective;
   private final Rows rows;
   private final Tally tally;
   private final double[] staying;
-private final double[] penalties;
+  private final double[] penalties;
 
   /** Where each vertex's candidates end, at the front of the tally. */
   private final int[] ends;
@@ -45,8 +48,8 @@ private final double[] penalties;
     best = labels.clone();
     rises = new double[best.length];
     margins = new double[best.length];
-penalties = new double[best.length];
-staying = new double[best.length];
+    penalties = new double[best.length];
+    staying = new double[best.length];
     ends = new int[best.length];
     tally.clear();
     for (int row = 0; row < best.length; row++) {
@@ -69,11 +72,17 @@ staying = new double[best.length];
     }
     staying[row] = objective.score(inside, rows.volumes[row], ofLabel - rows.volumes[row]);
     penalties[row] = inside - staying[row];
-double rival = 0;
-for (int at = start; at < tally.size; at++) {
+    double rival = 0;
+    for (int at = start; at < tally.size; at++) {
       if (tally.weights[at] > staying[row]) {
         tally.labels[candidates] = tally.labels[at];
-        tally.weights[candidates++] = tally.weights[at]; } else if (tally.weights[at] > rival) { rival = tally.weights[at]; } } ends[row] = candidates; margins[row] = staying[row] - rival;
+        tally.weights[candidates++] = tally.weights[at];
+      } else if (tally.weights[at] > rival) {
+        rival = tally.weights[at];
+      }
+    }
+    ends[row] = candidates;
+    margins[row] = staying[row] - rival;
   }
 
   private void choose(long[] volumes) {
@@ -81,12 +90,15 @@ for (int at = start; at < tally.size; at++) {
       for (; at < ends[row]; at++) {
         double rise =
             objective.score(tally.weights[at], rows.volumes[row], volumes[at]) - staying[row];
-        if (-rise < margins[row]) { margins[row] = -rise; }
-if (rise > rises[row]) {
+        if (-rise < margins[row]) {
+          margins[row] = -rise;
+        }
+        if (rise > rises[row]) {
           rises[row] = rise;
           best[row] = tally.labels[at];
         }
-      } margins[row] -= penalties[row];
+      }
+      margins[row] -= penalties[row];
     }
   }
 }

@@ -38,6 +38,9 @@ public final class Communities {
   private static final double MIN_ITERATION_GAIN = 1e-4;
   private static final int MAX_SWEEPS = 16;
 
+  /** An iteration that adds less than this part of the modularity is the last. */
+  private static final double MIN_RELATIVE_GAIN = 0.005;
+
   /** Two vertices cannot join in a turn that they share, which they seldom do so many times. */
   private static final int MAX_JOINING_SWEEPS = 8;
 
@@ -54,7 +57,7 @@ public final class Communities {
    *     bytes for each
    */
   public record Settings(double resolution, int iterations, long seed, int sequentialEdges) {
-    public static final Settings DEFAULT = new Settings(1, 2, 0, 2_000_000);
+    public static final Settings DEFAULT = new Settings(1, 3, 0, 2_000_000);
 
     public Settings {
       if (!(resolution >= 0 && Double.isFinite(resolution)) || iterations < 1) {
@@ -132,10 +135,13 @@ public final class Communities {
     Result result = new Result(0, 0);
     for (int iteration = 0; iteration < settings.iterations; iteration++) {
       Optional<Result> better = iterate(controller, scale, iteration);
-      if (better.isEmpty()) {
+      Result before = result;
+      result = better.orElse(before);
+      if (iteration > 0
+          && result.modularity - before.modularity
+              <= MIN_RELATIVE_GAIN * Math.abs(before.modularity)) {
         break;
       }
-      result = better.get();
     }
     controller.pass(findSmallest);
     controller.pass(label);
@@ -231,7 +237,7 @@ public final class Communities {
 
   private void findSmallest(Partition partition) {
     long signFlip = signFlip(partition);
-    
+
     partition
         .of(hierarchy.tops())
         .forEach((id, offset) -> first.nominate(partition, id + offset, id ^ signFlip));

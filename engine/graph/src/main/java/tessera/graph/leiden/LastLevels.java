@@ -17,7 +17,7 @@ import tessera.graph.Graph;
  * at once spoil each other's gains.
  */
 final class LastLevels {
-  private final Hierarchy hierarchy;
+
   private final Level level;
   private final Graph graph;
 
@@ -33,7 +33,7 @@ final class LastLevels {
   private final Kernel<Codec.Nothing> climb;
 
   LastLevels(Tables tables, Hierarchy hierarchy, Level level) {
-    this.hierarchy = hierarchy;
+
     this.level = level;
     graph = hierarchy.coarse().graph();
     String name = graph.name();
@@ -89,8 +89,8 @@ final class LastLevels {
     }
     int[] labels = communities.build().mapToInt(ids::placeOf).toArray();
     // A second iteration costs little here, and gains much where communities are weak.
-whole.finish(labels);
-partition.update(found, whole.finish(labels));
+    whole.finish(labels);
+    partition.update(found, whole.finish(labels));
     // Any of the level's ids will do for a community, as long as no other has it.
     for (int vertex = 0; vertex < labels.length; vertex++) {
       long id = ids.labels[vertex];

@@ -40,8 +40,8 @@ final class Level {
   final Labelling groups;
 
   /**
-   * How much weight each vertex's neighbours may move before it must look again. When the moves are over
-   * it holds the {@linkplain #nominate nominations}, since a table takes 30 bytes a vertex.
+   * How much weight each vertex's neighbours may move before it must look again. When the moves are
+   * over it holds the {@linkplain #nominate nominations}, since a table takes 30 bytes a vertex.
    */
   private final LongTable slack;
 
@@ -120,20 +120,33 @@ final class Level {
     for (int row = 0; row < labels.length; row++) {
       if (choices.rises[row] > 0) {
         partition.update(hierarchy.gain(), turn.objective().gainOf(choices.rises[row]));
-        } }
-if (turn.prunes()) {
-LongTable.View view = partition.of(slack);
-long[] left = view.fetch(rows.ids).await();
-for (int row = 0; row < labels.length; row++) {
-if (choices.rises[row] > 0) { disturb(view, rows, row, ofTargets, labels[row], choices.best[row]); } else { view.update(rows.ids[row], (long) Math.max(0, choices.margins[row]) + 1 - left[row]); }
-} } }
+      }
+    }
+    if (turn.prunes()) {
+      LongTable.View view = partition.of(slack);
+      long[] left = view.fetch(rows.ids).await();
+      for (int row = 0; row < labels.length; row++) {
+        if (choices.rises[row] > 0) {
+          disturb(view, rows, row, ofTargets, labels[row], choices.best[row]);
+        } else {
+          view.update(rows.ids[row], (long) Math.max(0, choices.margins[row]) + 1 - left[row]);
+        }
+      }
+    }
+  }
 
-/** The vertex itself is left without slack, in case a neighbour has just moved too. */
-private static void disturb(LongTable.View view, Rows rows, int row, long[] ofTargets, long from, long to) {
-for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
-if (ofTargets[edge] != to) { view.update(rows.targets[edge], (long) rows.units[edge] * (ofTargets[edge] == from ? -2 : -1)); } } }
+  /** The vertex itself is left without slack, in case a neighbour has just moved too. */
+  private static void disturb(
+      LongTable.View view, Rows rows, int row, long[] ofTargets, long from, long to) {
+    for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
+      if (ofTargets[edge] != to) {
+        view.update(
+            rows.targets[edge], (long) rows.units[edge] * (ofTargets[edge] == from ? -2 : -1));
+      }
+    }
+  }
 
-private void join(Partition partition, Turn turn) {
+  private void join(Partition partition, Turn turn) {
     Schedule schedule = partition.get(schedules);
     long[] all = volumesOf(partition, turn.objective().scale()).all;
     // A group's volume differs from its first vertex's once that has left, or another has come.
@@ -202,7 +215,7 @@ private void join(Partition partition, Turn turn) {
   private void retire(Partition partition, Retiring retiring) {
     Graph.View own = partition.of(graph);
     Objective objective = retiring.objective;
-    
+
     if (isFirst()) {
       partition.clear(hierarchy.tops());
     }
@@ -259,9 +272,7 @@ private void join(Partition partition, Turn turn) {
   }
 
   long[] leastNominated(Partition partition, long[] labels) {
-    return Arrays.stream(partition.of(slack).fetch(labels).await())
-        .map(bits -> ~bits)
-        .toArray();
+    return Arrays.stream(partition.of(slack).fetch(labels).await()).map(bits -> ~bits).toArray();
   }
 
   private Volumes volumesOf(Partition partition, double scale) {

@@ -1,12 +1,13 @@
 package tessera.simulation.workload;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.testkit.cluster.Interception;
@@ -35,8 +36,12 @@ class KillInEachPhaseTest {
 
     Run(SingleJobRun job, int fatalTask) {
       this.fatalTask = fatalTask;
-      Supplier<Job> watched = () -> Interception.of(job.job().get(), (_, arguments) -> watch(arguments));
-      ending = new SingleJobRun(watched, job.options(), job.inputs()).run(WORKERS, 5, 0, this::arm).requireDone();
+      Supplier<Job> watched =
+          () -> Interception.of(job.job().get(), (_, arguments) -> watch(arguments));
+      ending =
+          new SingleJobRun(watched, job.options(), job.inputs())
+              .run(WORKERS, 5, 0, this::arm)
+              .requireDone();
     }
 
     private void arm(SingleJobRun.Stage stage) {
@@ -91,8 +96,12 @@ class KillInEachPhaseTest {
           int kills = kernel.startsWith("build-") ? KILLS_IN_A_BUILD : 1;
           for (int i = 0; i < kills; i++) {
             var ending = new Run(job, tasks[0] + (tasks[1] - tasks[0]) * i / kills).ending;
-            assertThat(ending.events()).as(kernel).anyMatch(event -> event.kind().equals("recovery"));
-            assertThat(Lines.ofParts(ending.files())).as(kernel).isEqualTo(Lines.ofParts(clean.ending.files()));
+            assertThat(ending.events())
+                .as(kernel)
+                .anyMatch(event -> event.kind().equals("recovery"));
+            assertThat(Lines.ofParts(ending.files()))
+                .as(kernel)
+                .isEqualTo(Lines.ofParts(clean.ending.files()));
           }
         });
   }
