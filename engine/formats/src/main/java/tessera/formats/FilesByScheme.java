@@ -215,6 +215,11 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public void expectVersion(String location, String version, long from, long to) {
+    storeOf(location).expectVersion(location, version, from, to);
+  }
+
+  @Override
   public <T, A> List<A> askEach(List<T> items, Question<T, A> question) throws IOException {
     if (items.size() < 2) {
       return FileStore.super.askEach(items, question);

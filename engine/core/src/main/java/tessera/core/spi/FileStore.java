@@ -150,6 +150,9 @@ public interface FileStore {
     return Optional.empty();
   }
 
+  /** A hint that {@link #openVersion} will soon be called with these arguments. */
+  default void expectVersion(String location, String version, long from, long to) {}
+
   /**
    * Makes independent requests, side by side if this store gains by that. The answers are in the
    * order of the items.

@@ -130,6 +130,7 @@ final class Backlog {
   private final Share share;
   private final Deque<Unclaimed> unclaimed;
   private final List<Run> running = new ArrayList<>();
+  private final Set<Entry> foreseen = new HashSet<>();
 
   /** A cancellation may overtake the reply that hands the backup over. */
   private final Set<Request.Cancel> cancelled = new HashSet<>();
@@ -184,6 +185,16 @@ final class Backlog {
   Optional<Run> claim(TaskThread thread) {
     Optional<Run> own = claimOwn(thread);
     return own.isPresent() || isSlow() ? own : steal(thread);
+  }
+
+  /** See {@link Task#foresee}. */
+  synchronized Optional<byte[]> foresee(int part) {
+    for (Unclaimed next : unclaimed) {
+      if (next.entry.part == part && foreseen.add(next.entry)) {
+        return Optional.of(next.entry.argument);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Waits for a neighbour's task to become overdue. Empty once none can. */

@@ -394,7 +394,6 @@ final class RunStep implements Step {
 
     private final class View implements Task {
       private final Result.Writer output;
-      private long fetchedBytes;
 
       View(Result.Writer output) {
         this.output = output;
@@ -408,6 +407,11 @@ final class RunStep implements Step {
       @Override
       public byte[] argument() {
         return entry.argument();
+      }
+
+      @Override
+      public Optional<byte[]> foresee() {
+        return backlog.foresee(entry.part());
       }
 
       @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -142,17 +143,32 @@ public final class ScanStage {
 
   /** The worker's side: each task gets a reader of its own. */
   public static Work work(Function<Task, Reader> readers) {
+    return work(readers, _ -> {});
+  }
+
+  /** The same, and before each split it tells {@code expected} of one that should follow. */
+  public static Work work(Function<Task, Reader> readers, Consumer<SplitRead> expected) {
     return task -> {
       Reader reader = readers.apply(task);
       List<SplitRead.Outcome> outcomes = new ArrayList<>();
-      for (SplitRead split : Wire.decode(Argument.class, task.argument()).splits) {
+      List<SplitRead> splits = splitsIn(task.argument());
+      for (SplitRead split : splits) {
         task.thread().checkAborted();
+        splits.stream()
+            .skip(outcomes.size() + 1L)
+            .findFirst()
+            .or(() -> task.foresee().map(argument -> splitsIn(argument).getFirst()))
+            .ifPresent(expected);
         outcomes.add(reader.read(split));
         split.verify(outcomes.getLast().checksum());
       }
       task.output().digest(digest(outcomes.stream().mapToLong(SplitRead.Outcome::checksum)));
       return Wire.encode(Summary.class, new Summary(outcomes, reader.finish()));
     };
+  }
+
+  private static List<SplitRead> splitsIn(byte[] argument) {
+    return Wire.decode(Argument.class, argument).splits;
   }
 
   public Scan scan() {

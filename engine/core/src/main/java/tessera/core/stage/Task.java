@@ -1,6 +1,7 @@
 package tessera.core.stage;
 
 import java.util.List;
+import java.util.Optional;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 
@@ -11,6 +12,9 @@ public interface Task {
 
   /** See {@link Stage#withArguments}. */
   byte[] argument();
+
+  /** The argument of a task of this stage that this worker should run soon. Each is told once. */
+  Optional<byte[]> foresee();
 
   /**
    * It sends no messages. Its {@link TaskThread#checkAborted} also ends a run that another worker

@@ -24,6 +24,8 @@ public record RecordFiles(FileStore files) {
   /** How far beyond a split its reader usually reads, for the last record and a full buffer. */
   private static final int LAST_RECORD_BYTES = 1 << 18;
 
+  private static final long SHORT_SPLIT_BYTES = 256 << 20;
+
   /**
    * What a read found besides the records.
    *
@@ -125,13 +127,30 @@ public record RecordFiles(FileStore files) {
     return new Estimate(this, sinks).recordsIn(splits);
   }
 
-  /** Saves asking for the version before and after. Of Parquet, only some columns may be read. */
+  /** A hint that the split will be {@linkplain #read read} next. */
+  public void expect(Split split) {
+    // A long split repays the wait for its first bytes, which would take memory until then.
+    if (split.bytes() <= SHORT_SPLIT_BYTES) {
+      files.expectVersion(split.location(), split.version(), firstRead(split), endOfReads(split));
+    }
+  }
+
+  /** Saves asking for the version before and after. */
   private Optional<OpenSplit> openVersion(Split split) throws IOException {
-    long from = Math.max(0, split.start() - 1);
-    long to = split.location().endsWith(".parquet") ? from : split.end() + LAST_RECORD_BYTES;
     return files
-        .openVersion(split.location(), split.version(), from, to)
+        .openVersion(split.location(), split.version(), firstRead(split), endOfReads(split))
         .map(open -> new OpenSplit(split, open.reader(), open.bytes(), files));
+  }
+
+  private static long firstRead(Split split) {
+    return Math.max(0, split.start() - 1);
+  }
+
+  /** Of Parquet, only some columns may be read. */
+  private static long endOfReads(Split split) {
+    return split.location().endsWith(".parquet")
+        ? firstRead(split)
+        : split.end() + LAST_RECORD_BYTES;
   }
 
   OpenSplit open(Split split) throws IOException {

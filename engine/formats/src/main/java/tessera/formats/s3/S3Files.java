@@ -45,6 +45,8 @@ public final class S3Files implements FileStore {
 
   private final Set<String> listedBuckets = ConcurrentHashMap.newKeySet();
 
+  private final ExpectedReads expected = new ExpectedReads(S3Files::begin);
+
   /** By bucket, once that has been tried. */
   private final Map<String, Boolean> deletesConditionally = new ConcurrentHashMap<>();
 
@@ -218,13 +220,23 @@ public final class S3Files implements FileStore {
 
   @Override
   public Optional<OpenVersion> openVersion(String location, String version, long from, long to) {
-    Matcher parts = VERSION.matcher(version);
+    return expected.take(new ExpectedReads.Read(location, version, from, to));
+  }
+
+  @Override
+  public void expectVersion(String location, String version, long from, long to) {
+    expected.begin(new ExpectedReads.Read(location, version, from, to));
+  }
+
+  private static Optional<OpenVersion> begin(ExpectedReads.Read read) {
+    Matcher parts = VERSION.matcher(read.version());
     if (!parts.matches() || parts.group(2).equals("null")) {
       return Optional.empty();
     }
     long bytes = Long.parseLong(parts.group(1));
-    ParallelRanges reader = S3Reader.open(S3Key.of(location), bytes, '"' + parts.group(2) + '"');
-    reader.expect(from, to);
+    ParallelRanges reader =
+        S3Reader.open(S3Key.of(read.location()), bytes, '"' + parts.group(2) + '"');
+    reader.expect(read.from(), read.to());
     return Optional.of(new OpenVersion(reader, bytes));
   }
 

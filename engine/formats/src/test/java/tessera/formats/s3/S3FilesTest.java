@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,27 @@ class S3FilesTest {
     once(Operation.DELETE, request -> answer(request, 404, body));
     files.delete(FILE);
     assertThat(store.objects).isEmpty();
+  }
+
+  @Test
+  void expectedReadBeginsEarlyAndIsNotRepeated() throws Exception {
+    String version = files.describe(FILE).orElseThrow().version();
+    Semaphore gets = new Semaphore(0);
+    store.fault =
+        (operation, _) -> {
+          gets.release(operation == Operation.GET ? 1 : 0);
+          return false;
+        };
+
+    files.expectVersion(FILE, version, 0, CONTENT.length);
+    gets.acquire();
+    byte[] read = new byte[CONTENT.length];
+    try (var reader = files.openVersion(FILE, version, 0, CONTENT.length).orElseThrow().reader()) {
+      reader.read(0, read, 0, read.length);
+    }
+
+    assertThat(read).isEqualTo(CONTENT);
+    assertThat(gets.availablePermits()).isZero();
   }
 
   @Test

@@ -81,6 +81,13 @@ final class KeptFiles extends PartFiles {
   }
 
   @Override
+  public void expectVersion(String location, String version, long from, long to) {
+    if (!isKept(location)) {
+      others.expectVersion(location, version, from, to);
+    }
+  }
+
+  @Override
   public String resolveLinks(String location) throws IOException {
     return isKept(location) ? super.resolveLinks(location) : others.resolveLinks(location);
   }

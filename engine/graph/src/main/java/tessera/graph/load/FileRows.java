@@ -101,7 +101,8 @@ public final class FileRows implements RowSource {
                       readerInto(
                           output.writer(task),
                           first,
-                          split -> first.readerOf(task, split, machine)))
+                          split -> first.readerOf(task, split, machine)),
+                  files::expect)
               .atMost(output.maxThreads());
         });
   }

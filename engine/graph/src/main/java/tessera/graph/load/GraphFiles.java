@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import tessera.api.FileInput;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
+import tessera.core.input.SplitRead;
 import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.step.Steps;
@@ -132,6 +133,13 @@ public record GraphFiles(
   /** What its records hold. */
   public static Columns columnsOf(int input, Columns ofEdges) {
     return input == VERTICES ? Columns.VERTICES : input == REMOVED ? Columns.IDS : ofEdges;
+  }
+
+  /** See {@link RecordFiles#expect}. */
+  public void expect(SplitRead next) {
+    if (next.input() != SAVED) {
+      new RecordFiles(store).expect(next.split());
+    }
   }
 
   /** See {@link StoredBlock#precedence}. */

@@ -31,6 +31,9 @@ final class NameScan implements Numbering.Source {
   /** Reads one split on a worker. Its report is empty, or an encoded {@link ReadSummary}. */
   interface Parser {
     SplitRead.Outcome read(SplitRead split, ChunkWriter writer, Task task) throws IOException;
+
+    /** A hint that this split comes next. */
+    default void expect(SplitRead next) {}
   }
 
   private final Stages stages;
@@ -110,7 +113,7 @@ final class NameScan implements Numbering.Source {
                   }
                 };
               };
-          return ScanStage.work(readers).atMost(sizes.chunksOn(machine));
+          return ScanStage.work(readers, parser::expect).atMost(sizes.chunksOn(machine));
         });
   }
 

@@ -93,11 +93,21 @@ final class NamedRows {
         false,
         machine -> {
           FirstPass first = new FirstPass(input, files, /* textIds= */ true);
-          return (split, writer, task) ->
-              outcomeOf(
+          return new NameScan.Parser() {
+            @Override
+            public SplitRead.Outcome read(SplitRead split, ChunkWriter writer, Task task)
+                throws IOException {
+              return outcomeOf(
                   GraphFiles.isRedirects(split.input())
                       ? first.checkRedirects(split.split())
                       : parse(split, first.readerOf(task, split, machine), writer, task.thread()));
+            }
+
+            @Override
+            public void expect(SplitRead next) {
+              files.expect(next);
+            }
+          };
         });
     runner.define(
         translate,
