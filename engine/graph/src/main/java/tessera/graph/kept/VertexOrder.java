@@ -19,7 +19,8 @@ import tessera.internal.Varints;
 /**
  * The ids under which a kept graph's vertices were saved, in order. A vertex's <em>position</em>
  * among them is where columns have its value. They are stored in blocks of runs of consecutive ids:
- * for each run, as varints, its distance from the one before and its length.
+ * for each run, as varints, its distance from the one before and its length. A block that is one
+ * run has no bytes.
  */
 final class VertexOrder {
   /** What is recorded of a block. */
@@ -59,7 +60,8 @@ final class VertexOrder {
     for (int from = 0, to; from < vertices.count(); from = to) {
       to = from + Math.min(perBlock, vertices.count() - from);
       long end = vertices.id(from);
-      for (int at = from; at < to; ) {
+      boolean consecutive = vertices.id(to - 1) - end == to - 1L - from;
+      for (int at = from; at < to && !consecutive; ) {
         long start = vertices.id(at++);
         runs.writeVarint(start - end);
         for (end = start + 1; at < to && vertices.id(at) == end; end++) {
