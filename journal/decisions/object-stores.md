@@ -49,12 +49,15 @@ Measured against a stand-in with 30 ms a request and 90 MB/s a connection, on on
 | Read 256 MiB in order, unannounced | | 4.4 s | 1.3 s |
 | Write 256 MiB (the stand-in does not limit uploads' rate) | | 2.8 to 3.0 s | 1.5 to 1.6 s |
 
+A thread still waited 40 ms for the first bytes of each split, and parsed 15 MB in 60. So a task now names the split that should follow, without claiming it, and the store begins to fetch that (`ExpectedReads`).
+On a later build and a busy machine, that took the 30 small files from 2.2 to 2.7 s to 1.8 to 2.2, against 0.9 to 1.5 from local files. The requests' log shows the scan itself at about the local time.
+
 On SeaweedFS, PageRank with input, checkpoints and output there lost a worker, and gave the ranks of a run on local files.
 
 ## What is left
 
-- **Small splits miss the aim of 1.3 times a local load, at about 2 times.** A thread waits 40 ms for the first bytes of each split, and parses 15 MB in 60. It would have to claim its next task early, and open that split meanwhile.
-  Listing adds 0.3 s: an absent key costs a `HEAD`, a `GET` and a listing, in turn.
+- **A small load misses the aim of 1.3 times a local one, by about 0.9 s that do not grow with it.** Some thirty requests go in turn before the first split, since an absent key costs a `HEAD`, a `GET` and a listing.
+- Only the scans of graphs announce their next split.
 - Parquet gets parallel requests only within one large read. Its footer and its row groups come in turn, and it was not timed. Nor was listing on HDFS, whose block locations are still fetched one directory at a time.
 - Nothing ran against AWS or MinIO. Retention rules and keys with `//` or control characters ran only against stand-ins, since SeaweedFS keeps files in directories.
 - A store that checks no signatures and ignores `If-Match` cannot be fenced.

@@ -51,3 +51,8 @@ The first and the last three gave the hash 40eb57bbc30f65bf, over 1,529,325,395 
 2. **Output parts that survive a fault.** The output is also near the limit of these DataNodes: 37 GB in 39 s.
 3. **Built partitions in their final layout.** Laying out takes 17 to 20 s at the load, and 8 at each recovery or move.
 4. **Rounds are half idle,** and a checkpoint takes two of them. The last round takes 4 s, since it serves the pages without links.
+
+## The same again
+
+**The question.** With a new merge, partitions as laid-out files and the output as tasks, is the job faster than at 05501d78 at this size, and how near is it to 1.2 times under the schedule?
+That decides whether the target is worth a trial. The same cluster is needed, for the same reasons.
