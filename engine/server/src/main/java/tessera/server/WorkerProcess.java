@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.slf4j.Logger;
@@ -109,7 +110,7 @@ public record WorkerProcess(
             Runtime.getRuntime().halt(TERMINATED);
           }
           LOG.info("given notice; leaving within {} s", grace.toSeconds());
-          leave.get().run();
+          Objects.requireNonNull(leave.get()).run();
         });
   }
 
