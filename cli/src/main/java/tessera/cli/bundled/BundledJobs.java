@@ -112,7 +112,7 @@ public final class BundledJobs {
   private static final Map<String, Supplier<Sidecar>> SIDECARS =
       Map.of(Frontier.CODE, FrontierSidecar::new);
 
-  private static final Set<String> VECTOR_API_USERS = Set.of("kmeans");
+  private static final Set<String> VECTOR_API_USERS = Set.of("kmeans", "dedup");
 
   private BundledJobs() {}
 

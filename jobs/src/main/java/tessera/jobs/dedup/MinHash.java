@@ -1,7 +1,8 @@
 package tessera.jobs.dedup;
 
-import java.util.Arrays;
 import java.util.stream.IntStream;
+import jdk.incubator.vector.IntVector;
+import jdk.incubator.vector.VectorSpecies;
 import tessera.api.Partitioner;
 
 /**
@@ -52,16 +53,30 @@ final class MinHash {
   }
 
   void read(byte[] utf8) {
-    Arrays.fill(least, Integer.MAX_VALUE);
-    for (int i = shingles.read(utf8) - 1; i >= 0; i--) {
-      add(least, shingles.hash(i));
+    int count = shingles.read(utf8);
+    for (int first = 0; first < HASHES; first += 2 * Simd.LANES.length()) {
+      Simd.findLeast(shingles, count, least, first);
     }
   }
 
-  private static void add(int[] least, long shingle) {
-    int high = (int) (shingle >>> Integer.SIZE);
-    for (int i = 0; i < HASHES; i++) {
-      least[i] = Math.min(least[i], FACTORS[i] * high + (int) shingle);
+  /** A class of its own, since a process that only declares the job lacks the Vector API. */
+  private static final class Simd {
+    static final VectorSpecies<Integer> LANES = IntVector.SPECIES_PREFERRED;
+
+    /** Under two vectors of the hash functions, which stay in registers. */
+    static void findLeast(Shingles shingles, int count, int[] least, int first) {
+      IntVector factors = IntVector.fromArray(LANES, FACTORS, first);
+      IntVector moreFactors = IntVector.fromArray(LANES, FACTORS, first + LANES.length());
+      IntVector minima = IntVector.broadcast(LANES, Integer.MAX_VALUE);
+      IntVector moreMinima = minima;
+      for (int i = 0; i < count; i++) {
+        IntVector high = IntVector.broadcast(LANES, (int) (shingles.hash(i) >>> Integer.SIZE));
+        IntVector low = IntVector.broadcast(LANES, (int) shingles.hash(i));
+        minima = minima.min(factors.mul(high).add(low));
+        moreMinima = moreMinima.min(moreFactors.mul(high).add(low));
+      }
+      minima.intoArray(least, first);
+      moreMinima.intoArray(least, first + LANES.length());
     }
   }
 

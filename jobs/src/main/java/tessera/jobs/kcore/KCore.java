@@ -117,9 +117,7 @@ public final class KCore implements Job {
         do {
           long k = controller.get(least);
           controller.round(peelAny, k);
-          while (controller.get(peeled) > 0) {
-            controller.round(peelMore, k);
-          }
+          controller.repeat(peelMore, k, peeled, rest.vertexCount(controller));
           controller.pass(survey);
         } while (controller.get(edges) > rest.edgeCount(controller) / SHRINKAGE);
       }
