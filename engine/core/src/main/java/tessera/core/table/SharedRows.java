@@ -19,7 +19,7 @@ public final class SharedRows {
   /** One key in so many is sampled. */
   private static final int SAMPLING = 32;
 
-  private static final int MAX_KEYS_PER_REPEAT = 4;
+  private static final int MAX_KEYS_PER_REPEAT = 3;
 
   /** Where some wanted rows are or will be, in the order in which they were added. */
   public static final class Places {

@@ -67,6 +67,10 @@ final class OwnValues<A> {
         updates.put(entry);
       }
     } else if (!changed.isEmpty()) {
+      if (array instanceof long[] longs) {
+        table.putOwn(partition, longs, changed);
+        return;
+      }
       long[] bits = new long[frozen.length];
       long magnitude = 0;
       for (int i = changed.nextSetBit(0); i >= 0; i = changed.nextSetBit(i + 1)) {
@@ -83,16 +87,37 @@ final class OwnValues<A> {
     int count = frozen.length / width;
     int chunk = Math.ceilDiv(CHUNK_LONGS, width);
     A before = format.newRows(Math.min(chunk, count));
-    BitSet changed = new BitSet();
+    long[] changed = new long[Math.ceilDiv(count, Long.SIZE)];
     for (int first = 0; first < count; first += chunk) {
       int end = Math.min(count, first + chunk);
       format.fromBits(frozen, first * width, before, end - first);
-      for (int i = first;
-          (i = format.firstDiffering(array, i, end, before, i - first)) < end;
-          i++) {
-        changed.set(i);
+      for (int i = first; (i = format.firstDiffering(array, i, end, before, i - first)) < end; ) {
+        int to = format.length() > 1 ? i + 1 : Math.min(end, (i | 63) + 1);
+        changed[i >>> 6] |= (1L << i) | differing(i + 1, to, before, first);
+        i = to;
       }
     }
-    return changed;
+    return BitSet.valueOf(changed);
+  }
+
+  /**
+   * A bit for each value in a range that has changed. The old ones are those from {@code first}.
+   */
+  private long differing(int from, int to, A before, int first) {
+    long bits = 0;
+    for (int i = from; i < to; i++) {
+      long difference;
+      if (array instanceof long[] longs) {
+        difference = longs[i] ^ ((long[]) before)[i - first];
+      } else if (array instanceof double[] doubles) {
+        difference =
+            Double.doubleToLongBits(doubles[i])
+                ^ Double.doubleToLongBits(((double[]) before)[i - first]);
+      } else {
+        difference = i + 1L - format.firstDiffering(array, i, i + 1, before, i - first);
+      }
+      bits |= ((difference | -difference) >>> 63) << i;
+    }
+    return bits;
   }
 }
