@@ -1,10 +1,9 @@
 package tessera.core.table;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntToLongFunction;
+import tessera.core.step.TaskThread;
 import tessera.core.table.primitive.LongList;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.PairMap;
@@ -21,27 +20,35 @@ public final class SharedRows {
 
   private static final int MAX_KEYS_PER_REPEAT = 3;
 
-  /** Where some wanted rows are or will be, in the order in which they were added. */
-  public static final class Places {
-    private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
-    private final LongList offsets = new LongList();
+  private static final int BATCH = 128;
 
-    public CompletableFuture<byte[]> answer(int row) {
-      return answers.get(row);
+  /**
+   * Where some wanted rows are or will be.
+   *
+   * @param locations for each row, the number of its answer and its offset there
+   */
+  public record Places(int count, long[] locations, CompletableFuture<?>[] answers) {
+    /** Waits for it if need be. */
+    public byte[] answer(int row, TaskThread thread) {
+      CompletableFuture<?> answer = answers[(int) (locations[row] >>> Integer.SIZE)];
+      return (byte[]) (answer.isDone() ? answer.resultNow() : thread.await(answer));
     }
 
     public int offset(int row) {
-      return (int) offsets.get(row);
+      return (int) locations[row];
     }
   }
 
   private final int rowBytes;
   private final long maxRows;
 
-  /** For each key, the number of its answer and its offset there. */
+  /** The location of each key. */
   private final LongMap asked = new LongMap(LongMap.Use.CACHING, 1);
 
-  private final List<CompletableFuture<byte[]>> answers = new ArrayList<>();
+  /** Its elements are set only once, since {@link Places} share it. */
+  private CompletableFuture<?>[] answers = {};
+
+  private int answerCount;
 
   // Of this round.
   private final LongMap sample = new LongMap(LongMap.Use.CACHING, 0);
@@ -76,46 +83,43 @@ public final class SharedRows {
   }
 
   /**
-   * Adds the places of some keys of one owner, until so many are new. Returns where it stopped.
+   * Finds the places of some keys of one owner, from the first until so many are new.
    *
    * @param ask sends one request for the new keys, and must not wait
    */
-  public synchronized int add(
-      IntToLongFunction keyAt,
-      int from,
-      int to,
-      int mostNew,
-      Places places,
-      Function<long[], CompletableFuture<byte[]>> ask) {
+  public synchronized Places add(
+      long[] keys, int first, int mostNew, Function<long[], CompletableFuture<byte[]>> ask) {
     if (asked.size() > maxRows) {
       forget();
     }
     LongList missing = new LongList();
-    LongList found = new LongList();
-    while (from + found.size() < to && missing.size() < mostNew) {
-      long key = keyAt.applyAsLong(from + found.size());
-      int at = asked.add(key);
+    long[] locations = new long[(int) Math.min(keys.length - first, 16L * mostNew)];
+    int count = 0;
+    for (; count < locations.length && missing.size() < mostNew; count++) {
+      if (count % BATCH == 0) {
+        asked.warm(keys, first + count, Math.min(BATCH, locations.length - count), 1);
+      }
+      int at = asked.add(keys[first + count]);
       if (at < 0) {
         at = ~at;
         asked.slots()[at + 1] =
-            ((long) answers.size() << Integer.SIZE) + (long) missing.size() * rowBytes;
-        missing.add(key);
+            ((long) answerCount << Integer.SIZE) + (long) missing.size() * rowBytes;
+        missing.add(keys[first + count]);
       }
-      found.add(asked.slots()[at + 1]);
+      locations[count] = asked.slots()[at + 1];
     }
     if (missing.size() > 0) {
-      answers.add(ask.apply(missing.toArray()));
+      answers =
+          answerCount < answers.length ? answers : Arrays.copyOf(answers, 2 * answerCount + 1);
+      answers[answerCount++] = ask.apply(missing.toArray());
     }
-    for (int i = 0; i < found.size(); i++) {
-      places.answers.add(answers.get((int) (found.get(i) >>> Integer.SIZE)));
-      places.offsets.add(found.get(i));
-    }
-    return from + found.size();
+    return new Places(count, locations, answers);
   }
 
   private void forget() {
     asked.endRound();
-    answers.clear();
+    answers = new CompletableFuture<?>[0];
+    answerCount = 0;
   }
 
   synchronized void endRound() {

@@ -4,7 +4,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import tessera.core.table.NumberTable;
 import tessera.core.table.SharedRows;
 import tessera.core.table.partition.NumberPartition;
@@ -26,6 +25,10 @@ public final class NumberReads implements TableAccess {
   /** Shorter rows cost little more to ask for again than to look up. */
   private static final int MIN_SHARED_LONGS = 8;
 
+  private static final int WARMED_ROWS = 64;
+  private static final int LINE_BYTES = 64;
+  private static final int MAX_WARMED_BYTES = 10 * LINE_BYTES;
+
   /** Takes the value of each wanted key, in any order. */
   @FunctionalInterface
   public interface Destination {
@@ -46,6 +49,9 @@ public final class NumberReads implements TableAccess {
   private int[] partitions = {};
   private long[] part = {};
   private byte[] ownAnswer = {};
+
+  /** Written only so that the loads that warm the cache are not optimised away. */
+  int warmed;
 
   NumberReads(NumberTable table, Outbox outbox, PendingReads pendingReads, long maxBytes) {
     this.table = table;
@@ -263,30 +269,43 @@ public final class NumberReads implements TableAccess {
     }
 
     void share(int owner, long[] keys, int from, int to, int most) {
-      SharedRows.Places places = new SharedRows.Places();
-      for (int next = from; next < to; ) {
+      long[] wanted = new long[to - from];
+      Arrays.setAll(wanted, i -> keys[order[from + i]]);
+      for (int done = 0; done < wanted.length; ) {
         pendingReads.makeRoom();
-        next =
+        SharedRows.Places places =
             pendingReads
                 .rowsOf(table)
                 .add(
-                    i -> keys[order[i]],
-                    next,
-                    to,
+                    wanted,
+                    done,
                     most,
-                    places,
                     missing -> pendingReads.askAtOnce(owner, question(missing, missing.length)));
+        int first = from + done;
+        shared.add(() -> deliverShared(places, first));
+        done += places.count();
       }
-      shared.add(
-          () -> {
-            for (int i = from; i < to; i++) {
-              CompletableFuture<byte[]> answer = places.answer(i - from);
-              destination.set(
-                  order[i],
-                  answer.isDone() ? answer.resultNow() : outbox.thread().await(answer),
-                  places.offset(i - from));
-            }
-          });
+    }
+
+    private void deliverShared(SharedRows.Places places, int first) {
+      byte[][] answers = new byte[Math.min(WARMED_ROWS, places.count())][];
+      int last = Math.min(table.answerBytesEach(), MAX_WARMED_BYTES) - 1;
+      for (int done = 0; done < places.count(); done += WARMED_ROWS) {
+        int count = Math.min(WARMED_ROWS, places.count() - done);
+        for (int i = 0; i < count; i++) {
+          answers[i] = places.answer(done + i, outbox.thread());
+        }
+        int seen = 0;
+        for (int i = 0; i < count; i++) {
+          for (int at = 0; at < last + LINE_BYTES; at += LINE_BYTES) {
+            seen += answers[i][places.offset(done + i) + Math.min(at, last)];
+          }
+        }
+        warmed = seen;
+        for (int i = 0; i < count; i++) {
+          destination.set(order[first + done + i], answers[i], places.offset(done + i));
+        }
+      }
     }
 
     void ask(int owner, long[] keys, int from, int to) {

@@ -103,7 +103,7 @@ public final class LongMap {
   /**
    * Loads the slots of some keys that lie evenly spaced in an array, so that the misses overlap.
    */
-  void warm(long[] keys, int from, int count, int spacing) {
+  public void warm(long[] keys, int from, int count, int spacing) {
     long seen = 0;
     for (int i = 0; i < count && capacity > 0; i++) {
       seen += slots[home(keys[from + i * spacing])];

@@ -75,7 +75,7 @@ public final class PairMap implements UpdateMap {
   @Override
   public void mergeAll(long[] entries, int count) {
 
-    if (count >= 4 * SHARDS && size > CACHED_KEYS) {
+    if (count >= SHARDS && size > CACHED_KEYS) {
       warmBins(2 * count / SHARDS + LINE_LONGS);
     }
     for (int at = 0; at < 2 * count; at += 2) {
