@@ -11,12 +11,14 @@ import tessera.graph.GraphInput;
 /** One record. A numeric id is held as bytes that are in the order of the numbers. */
 final class Document {
   final byte[] id;
-  final byte[] text;
+
+  /** Valid until the next record. */
+  final ByteSlice text;
 
   /** A null text is an empty one. */
   Document(Fields fields, GraphInput.Ids ids) {
-    id = ids == GraphInput.Ids.TEXT ? bytesOf(fields, 0) : numberOf(fields);
-    text = fields.isNull(1) ? new byte[0] : bytesOf(fields, 1);
+    id = ids == GraphInput.Ids.TEXT ? copyOf(fields.getBytes(0)) : numberOf(fields);
+    text = fields.isNull(1) ? new ByteSlice() : fields.getBytes(1);
     if (id.length == 0) {
       throw new BadRecordException("a document's id is empty");
     }
@@ -38,8 +40,7 @@ final class Document {
     }
   }
 
-  private static byte[] bytesOf(Fields fields, int column) {
-    ByteSlice slice = fields.getBytes(column);
+  private static byte[] copyOf(ByteSlice slice) {
     return Arrays.copyOfRange(slice.array(), slice.offset(), slice.offset() + slice.length());
   }
 }

@@ -3,6 +3,7 @@ package tessera.jobs.dedup;
 import java.util.stream.IntStream;
 import jdk.incubator.vector.IntVector;
 import jdk.incubator.vector.VectorSpecies;
+import tessera.api.ByteSlice;
 import tessera.api.Partitioner;
 
 /**
@@ -52,7 +53,7 @@ final class MinHash {
     return 1 - differing * 256.0 / 255 / HASHES;
   }
 
-  void read(byte[] utf8) {
+  void read(ByteSlice utf8) {
     int count = shingles.read(utf8);
     for (int first = 0; first < HASHES; first += 2 * Simd.LANES.length()) {
       Simd.findLeast(shingles, count, least, first);

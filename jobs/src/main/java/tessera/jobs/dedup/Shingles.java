@@ -1,5 +1,6 @@
 package tessera.jobs.dedup;
 
+import tessera.api.ByteSlice;
 import tessera.api.KeyHash;
 import tessera.api.Partitioner;
 
@@ -35,18 +36,20 @@ final class Shingles {
    * Returns how many hashes the text has. One with fewer words than a run has one, of them all; and
    * one without words has one of its bytes.
    */
-  int read(byte[] utf8) {
-    if (words.length <= utf8.length / 2 + 1) {
-      words = new long[utf8.length / 2 + 2];
+  int read(ByteSlice text) {
+    byte[] utf8 = text.array();
+    int end = text.offset() + text.length();
+    if (words.length <= text.length() / 2 + 1) {
+      words = new long[text.length() / 2 + 2];
     }
     count = 0;
     word = 0;
-    for (int at = 0; at < utf8.length; ) {
-      at = utf8[at] >= 0 ? readAscii(utf8, at) : readOther(utf8, at);
+    for (int at = text.offset(); at < end; ) {
+      at = utf8[at] >= 0 ? readAscii(utf8, at, end) : readOther(utf8, at, end);
     }
     endWord();
     if (count == 0) {
-      words[count++] = KeyHash.of(utf8, 0, utf8.length);
+      words[count++] = KeyHash.of(utf8, text.offset(), text.length());
     }
     return roll(Math.min(length, count));
   }
@@ -57,13 +60,13 @@ final class Shingles {
   }
 
   /** Without a branch at the end of a word, which no processor could predict. */
-  private int readAscii(byte[] utf8, int from) {
+  private int readAscii(byte[] utf8, int from, int end) {
     long[] found = words;
     long hash = word;
     int next = count;
     int inWord = hash == 0 ? 0 : -1;
     int at = from;
-    for (; at < utf8.length && utf8[at] >= 0; at++) {
+    for (; at < end && utf8[at] >= 0; at++) {
       int letter = ASCII[utf8[at] & 0x7f];
       int isLetter = -letter >> 31;
       found[next] = hash;
@@ -77,11 +80,11 @@ final class Shingles {
   }
 
   /** A byte that is not valid UTF-8 counts as a letter. */
-  private int readOther(byte[] utf8, int from) {
+  private int readOther(byte[] utf8, int from, int end) {
     int bytes = Integer.numberOfLeadingZeros(~utf8[from] << 24);
     int point = utf8[from] & (0x7f >> bytes);
     int at = from + 1;
-    while (at < from + bytes && at < utf8.length && (utf8[at] & 0xc0) == 0x80) {
+    while (at < from + bytes && at < end && (utf8[at] & 0xc0) == 0x80) {
       point = (point << 6) | (utf8[at++] & 0x3f);
     }
     if (bytes < 2 || bytes > 4 || at < from + bytes) {
