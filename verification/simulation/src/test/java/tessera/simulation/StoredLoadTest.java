@@ -3,20 +3,24 @@ package tessera.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.jobs.pagerank.PageRank;
+import tessera.simulation.fault.LoadSteps;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Disk;
 import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
@@ -76,6 +80,39 @@ class StoredLoadTest {
               (cluster, _) ->
                   cluster.world().eventQueue().after(nanos, () -> replace(cluster, lost)));
       assertThat(linesOf(ending)).as("at %d%%", percent).isEqualTo(linesOf(undisturbed));
+    }
+  }
+
+  /** The first load writes and stores partitions, and a recovery reads, adopts and joins them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void lossInAnyStepOfALoadOrOfAnAdoptionGivesTheSameRanks(String ids) {
+    List<String> expected = linesOf(run(ids, (_, _) -> {}));
+    AtomicInteger stepsLeft = new AtomicInteger();
+    for (int step = 1; stepsLeft.get() <= 0; step++) {
+      stepsLeft.set(step);
+      SingleJobRun.Ending ending =
+          run(
+              ids,
+              (cluster, job) -> {
+                job.onRound(8, () -> replace(cluster, 3));
+                cluster
+                    .world()
+                    .addObserver(
+                        new Observer() {
+                          @Override
+                          public void sent(Machine from, Machine to, ByteBuffer frame) {
+                            if (LoadSteps.begins(cluster, from, to, frame)
+                                && stepsLeft.decrementAndGet() == 0) {
+                              cluster
+                                  .world()
+                                  .eventQueue()
+                                  .after(300_000, cluster.workers().get(WORKERS - 1)::cutPower);
+                            }
+                          }
+                        });
+              });
+      assertThat(linesOf(ending)).as("step %d", step).isEqualTo(expected);
     }
   }
 

@@ -61,6 +61,22 @@ public record RoundCommand(
     return (numbered ? "round " : "pass after round ") + round;
   }
 
+  /**
+   * The same with other names for its files, since a store may yet finish one that was given up.
+   */
+  public RoundCommand forSecondRun() {
+    return new RoundCommand(
+        round,
+        numbered,
+        kernel,
+        argument,
+        shared,
+        partPrefix,
+        "-again" + partSuffix,
+        writingRound,
+        repeat);
+  }
+
   public RoundCommand withoutShared() {
     return after(0);
   }

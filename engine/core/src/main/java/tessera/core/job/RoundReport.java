@@ -31,7 +31,8 @@ public record RoundReport(
    * @param objects the other aggregates that had an update, encoded, by index
    * @param parts the numbers of the output files that were written, which are durable. A part's
    *     number is its output's index times the number of partitions, plus its partition
-   * @param keptParts those of them whose file an earlier epoch wrote, and how its name ends
+   * @param keptParts those of them whose file an earlier epoch or a second run wrote, and how its
+   *     name ends
    */
   public record Outcome(
       long[] longs,

@@ -177,22 +177,24 @@ final class RoundStep implements Step {
     if (done.isPresent()) {
       ofThread.add(done.get().aggregates());
       committedParts.putAll(done.get().parts());
-    } else if (!runKernel(body, index, thread, ofThread, /* last= */ false)) {
+    } else if (!runKernel(body, index, thread, ofThread, /* second= */ false)) {
       LOG.info(
           "the store was slow to take the output of partition {}, so it is written again", index);
-      var _ = runKernel(body, index, thread, ofThread, /* last= */ true);
+      var _ = runKernel(body, index, thread, ofThread, /* second= */ true);
     }
   }
 
   /** Returns false if it was given up as a straggler, and has left nothing. */
   private boolean runKernel(
-      Consumer<Partition> body, int index, TaskThread thread, Accumulators ofThread, boolean last) {
+      Consumer<Partition> body,
+      int index,
+      TaskThread thread,
+      Accumulators ofThread,
+      boolean second) {
     Accumulators accumulators = command.numbered() ? ofThread : new Accumulators(runner.job);
     ThreadContext context = runner.threadContexts.get(thread.index());
     KernelRun run = new KernelRun(index, thread, runner.tables, context, runner.illegalCall);
-    PartitionParts files =
-        new PartitionParts(
-            runner.parts, command, run, stragglers.new Run(run, last || command.numbered()));
+    PartitionParts files = new PartitionParts(runner.parts, command, run, stragglers, second);
     busy.setRelease(thread.index(), index + 1);
     long startNanos = thread.nowNanos();
     try (files) {

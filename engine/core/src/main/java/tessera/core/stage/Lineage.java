@@ -100,6 +100,15 @@ final class Lineage {
     }
   }
 
+  /** If anything is to be read from the store, adds what is missing of this stage and is there. */
+  void alsoDownload(Stage stage) {
+    for (int task = 0; task < stage.tasks() && !downloads.isEmpty(); task++) {
+      if (holdings.of(stage, task).isEmpty()) {
+        download(stage, task, downloads.size() % placement.workers());
+      }
+    }
+  }
+
   private boolean download(Stage stage, int task, int worker) {
     Optional<StoreCommand.Name> file = stored.find(stage, task);
     file.ifPresent(found -> downloads.putIfAbsent(found, worker));

@@ -48,6 +48,8 @@ public final class Stages {
   private final boolean resumed;
   private final Map<Long, Command.Decision> decisions = new HashMap<>();
 
+  private final List<Stage> foreseen = new ArrayList<>();
+
   /** They go with the next command, since even an empty step takes long on a large cluster. */
   private final List<Command.Decision> unsent = new ArrayList<>();
 
@@ -129,6 +131,14 @@ public final class Stages {
     for (int task = 0; task < stage.tasks(); task++) {
       holdings.prefer(stage, task, workerOfTask.applyAsInt(task));
     }
+  }
+
+  /**
+   * Says that a stage will be required later, so that one step can read all that is lost from the
+   * store.
+   */
+  public void foresee(Stage stage) {
+    foreseen.add(stage);
   }
 
   /** Learns which results workers have {@linkplain StageRunner#put put}, and has those stored. */
@@ -270,6 +280,7 @@ public final class Stages {
       Consumer<Lineage> wanting, Optional<Stage> summarised, Stage... stages) {
     Lineage lineage = lineage(stages);
     wanting.accept(lineage);
+    foreseen.forEach(lineage::alsoDownload);
     if (!lineage.downloads().isEmpty()) {
       stored.download(lineage.downloads());
       return run(wanting, summarised, stages);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -86,14 +87,15 @@ class OutputTasksTest {
   }
 
   @Test
-  void receiptThatWasCutShortDoesNotCount() {
+  void receiptThatWasCutShortOrHasLostItsPartDoesNotCount() {
     passInNewEpoch("-a", 7, _ -> {});
+    workers.files.contents.remove("part-00002-a");
     workers.files.contents.replaceAll(
         (name, bytes) ->
             name.startsWith("_done-00001") ? Arrays.copyOf(bytes, bytes.length - 1) : bytes);
     passInNewEpoch("-b", 7, _ -> {});
 
-    assertThat(ran).containsExactly(1);
+    assertThat(ran).containsExactlyInAnyOrder(1, 2);
   }
 
   @Test
@@ -101,6 +103,7 @@ class OutputTasksTest {
     RoundReport report = passWithSlowWrites(() -> ran.size() == 2);
 
     assertThat(ran).hasSize(FakeWorkers.PARTITIONS + 1);
+    assertThat(report.outcome().keptParts()).isEqualTo(Map.of(ran.get(1), "-again-a"));
     assertThat(workers.files.nanos).isEqualTo(2 * SECOND);
     assertThat(report.outcome().longs()[job.lines.index()]).isEqualTo(FakeWorkers.PARTITIONS);
     assertThat(report.checksums())

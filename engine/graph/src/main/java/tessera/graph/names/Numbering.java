@@ -62,6 +62,7 @@ final class Numbering {
     long all = Stage.hash(Stage.hash(key, saved.fingerprint()), Wire.encode(RunSizes.class, sizes));
     cut = stages.decide("buckets", all, Cut.class, this::cut);
     keysBefore = stages.decide("sizes of buckets", all, long[].class, this::countKeys);
+    stages.foresee(withoutInput().identifiedBy(cut.source).stored());
   }
 
   long keys() {

@@ -23,12 +23,13 @@ public final class PartitionParts implements Closeable {
   /**
    * A durable file.
    *
-   * @param keptSuffix how its name ends, if an earlier epoch wrote it
+   * @param keptSuffix how its name ends, if an earlier epoch or a second run wrote it
    */
   public record Committed(Optional<String> keptSuffix, int checksum) {}
 
   private final PartFactory parts;
   private final RoundCommand command;
+  private final Optional<String> ownSuffix;
   private final KernelRun run;
   private final Stragglers.Run timed;
 
@@ -38,10 +39,15 @@ public final class PartitionParts implements Closeable {
   private boolean handedOver;
 
   public PartitionParts(
-      PartFactory parts, RoundCommand command, KernelRun run, Stragglers.Run timed) {
-    this.timed = timed;
+      PartFactory parts,
+      RoundCommand command,
+      KernelRun run,
+      Stragglers stragglers,
+      boolean second) {
+    timed = stragglers.new Run(run, second || command.numbered());
     this.parts = parts;
-    this.command = command;
+    this.command = second ? command.forSecondRun() : command;
+    ownSuffix = Optional.of(this.command.partSuffix()).filter(_ -> second);
     this.run = run;
 
     linesByOutput = new TypedLines[Math.max(1, parts.outputs().size())];
@@ -99,7 +105,8 @@ public final class PartitionParts implements Closeable {
           if (part.keptSuffix().isEmpty()) {
             parts.written().add(command, each.getKey(), part.fingerprint(), part.checksum());
           }
-          durable.put(each.getKey(), new Committed(part.keptSuffix(), part.checksum()));
+          durable.put(
+              each.getKey(), new Committed(part.keptSuffix().or(() -> ownSuffix), part.checksum()));
         }
       }
     } catch (RuntimeException e) {

@@ -15,6 +15,7 @@ import tessera.core.job.RoundReport;
 import tessera.core.spi.FileStore;
 import tessera.core.stage.Stage;
 import tessera.protocol.Wire;
+import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -107,10 +108,19 @@ public final class Receipts {
         long length = files.describe(location).map(FileStore.Entry::bytes).orElse(0L);
         byte[] bytes = length == 0 ? new byte[0] : files.read(location, 0, Math.toIntExact(length));
         int end = bytes.length - Integer.BYTES;
-        return end > 0 && Bytes.getInt(bytes, end) == Bytes.checksum(bytes, end)
-            ? Optional.of(Wire.decode(Receipt.class, Arrays.copyOf(bytes, end)))
-            : Optional.empty();
-      } catch (IOException | UncheckedIOException e) {
+        if (end <= 0 || Bytes.getInt(bytes, end) != Bytes.checksum(bytes, end)) {
+          return Optional.empty();
+        }
+        Receipt receipt = Wire.decode(Receipt.class, Arrays.copyOf(bytes, end));
+        for (var part : receipt.parts.entrySet()) {
+          String name =
+              RoundCommand.digitsOf(part.getKey()) + part.getValue().keptSuffix().orElseThrow();
+          if (files.describe(command.partPrefix() + name).isEmpty()) {
+            return Optional.empty();
+          }
+        }
+        return Optional.of(receipt);
+      } catch (IOException | UncheckedIOException | WireException e) {
         LOG.warn("cannot read {}: {}", location, e.toString());
         return Optional.empty();
       }
