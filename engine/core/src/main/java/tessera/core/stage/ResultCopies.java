@@ -30,8 +30,12 @@ public final class ResultCopies {
   /** Begins a request for the stock. No {@link Request} begins so. */
   private static final byte STOCK = -1;
 
-  /** A result that a worker holds. */
-  public record Offer(long stage, int task, long bytes) {}
+  /**
+   * A result that a worker holds.
+   *
+   * @param lasting whether the worker made it, for a stage that {@link StageRunner#outlastsLoad}
+   */
+  public record Offer(long stage, int task, long bytes, boolean lasting) {}
 
   private final StageRunner runner;
   private final Results results;
@@ -47,7 +51,8 @@ public final class ResultCopies {
       for (Holding held : results.holdings(Stages.NOBODY)) {
         List<Block> blocks = results.get(held.stage(), held.task()).blocks();
         long bytes = blocks.stream().mapToLong(block -> block.bytes().length()).sum();
-        offers.add(new Offer(held.stage(), held.task(), bytes));
+        boolean lasting = held.nanos() > 0 && runner.lastingStages.contains(held.stage());
+offers.add(new Offer(held.stage(), held.task(), bytes, lasting));
       }
     }
     return offers;

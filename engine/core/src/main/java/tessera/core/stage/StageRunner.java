@@ -1,5 +1,8 @@
 package tessera.core.stage;
 
+import java.util.Set;
+import java.util.HashSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -38,6 +41,9 @@ public final class StageRunner {
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
   private final Map<Long, byte[]> decisions = new TreeMap<>();
 
+  private final Set<String> lastingKinds = new HashSet<>();
+  final Set<Long> lastingStages = new ConcurrentSkipListSet<>();
+
   public StageRunner(LocalFiles files) {
     this.files = files;
     results = new Results(files);
@@ -56,6 +62,11 @@ public final class StageRunner {
     if (kinds.put(kind, work) != null) {
       throw new IllegalArgumentException("two kinds of stage are called " + kind);
     }
+  }
+
+  /** Says that the job needs such results to its end, so that they are worth spare copies. */
+  public void outlastsLoad(String kind) {
+    lastingKinds.add(kind);
   }
 
   /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
@@ -87,7 +98,8 @@ public final class StageRunner {
             parts.stream()
                 .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
                 .toList();
-        Backlog backlog = new Backlog(worker, placement.workers(), known, own);
+        parts.stream().filter(part -> lastingKinds.contains(part.kind())).forEach(part -> lastingStages.add(part.stage()));
+Backlog backlog = new Backlog(worker, placement.workers(), known, own);
         yield new RunStep(
             parts, summaryBytes, works, backlog, live, results, files, machine, worker);
       }

@@ -1,5 +1,7 @@
 package tessera.graph.load;
 
+import java.util.stream.Collectors;
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -33,7 +35,10 @@ final class Adoption {
   /** See {@link Stock}. */
   final Set<Long> byPartition = new ConcurrentSkipListSet<>();
 
-  private final Set<Long> readyMoves = new ConcurrentSkipListSet<>();
+  /** The one of those that has files. */
+ volatile long filesStage;
+
+ private final Set<Long> readyMoves = new ConcurrentSkipListSet<>();
   private final ResultCopies copies;
 
   Adoption(StageRunner runner) {
@@ -51,6 +56,14 @@ final class Adoption {
     int[] givers = handover.givers();
     threads.forEach(
         givers.length, (thread, item) -> fetch(handover, givers[item], usedByRounds, thread));
+  }
+
+  void await(BooleanSupplier condition, TaskThreads threads) throws IOException {
+    threads.forEach(1, (thread, _) -> {
+      while (!condition.getAsBoolean()) {
+        copies.pause(thread);
+      }
+    });
   }
 
   /** After rounds: the same move may be planned again, when its files are gone. */
@@ -74,10 +87,12 @@ final class Adoption {
       Handover handover, int giver, BiPredicate<Offer, Integer> usedByRounds, TaskThread thread) {
     Stock stock = stockOf(giver, moveOf(handover), thread);
     Predicate<Offer> isPartition = each -> stock.byPartition.contains(each.stage());
-    List<Offer> partitions =
+    Set<Integer> withFiles = stock.results.stream().filter(each -> each.stage() == filesStage).map(Offer::task).collect(Collectors.toSet());
+ List<Offer> partitions =
         stock.results.stream()
             .filter(each -> isPartition.test(each) && each.task() < handover.nextOwners().length)
             .filter(each -> handover.nextOwners()[each.task()] == handover.worker())
+.filter(each -> each.stage() == filesStage || !withFiles.contains(each.task()))
             .toList();
     byPartition.addAll(stock.byPartition);
     copies.fetch(handover, giver, partitions, thread);
@@ -86,7 +101,7 @@ final class Adoption {
         stock.results.stream()
             .filter(each -> share.test(each.task()))
             .filter(isPartition.negate())
-            .filter(each -> !handover.loaded() || usedByRounds.test(each, giver))
+            .filter(each -> handover.loaded() ? usedByRounds.test(each, giver) : !handover.isSpare() || each.lasting())
             .toList();
     copies.fetch(handover, giver, others, thread);
   }

@@ -1,5 +1,6 @@
 package tessera.graph.load;
 
+import tessera.graph.ranges.Shares;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -79,9 +80,6 @@ final class Loader {
   /** A vertex's id, degree and entry in the directory, while its partition is numbered. */
   private static final int NUMBERING_BYTES = 20;
 
-  /** A worker that is at least this fast counts as usual, so that like machines are cut alike. */
-  private static final double USUAL_SPEED = 0.8;
-
   /**
    * What is recorded of a load, so that it can be repeated. It is not the layout of the edges.
    *
@@ -134,7 +132,7 @@ final class Loader {
   InputTable.Loaded load(Optional<Partitioning> fixedRanges) throws IOException {
     RowSource.Scanned scanned = source.scan(stages);
     double[] speeds =
-        Arrays.stream(scanned.speeds()).map(each -> each < USUAL_SPEED ? each : 1).toArray();
+        Shares.trusted(scanned.speeds());
     List<RowStage> rows = scanned.rows();
     Optional<Partitioning> beforeReversing = Optional.empty();
     RuleCounts shaped = RuleCounts.NONE;
@@ -390,7 +388,8 @@ final class Loader {
       steps.run(encode(new Command.ExchangeKeys(held.exchange())), Map.of());
       held = run(new Command.ReplyToKeys());
     }
-    if (!keepsRows(input)) {
+    // A job that has been interrupted may soon want spare copies of the rows.
+    if (!keepsRows(input) && (!stages.isResumed() || steps.store().isPresent() || held.shortOfDisk())) {
       stages.drop(built(layout.partitioning));
     }
     if (storeFiles(files) || held.shortOfDisk()) {

@@ -98,7 +98,8 @@ public final class AnyIdGraphTable implements KernelInput {
     runner.define(
         MergeBuckets.KIND,
         (command, _) -> new MergeBuckets(Wire.decode(MergeBuckets.Command.class, command), store));
-    NameScan.define(
+    runner.outlastsLoad(MergeBuckets.KIND);
+ NameScan.define(
         runner,
         READ_LIST,
         /* weighted= */ false,

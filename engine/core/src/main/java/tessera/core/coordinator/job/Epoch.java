@@ -191,7 +191,7 @@ final class Epoch {
     switch (Wire.decode(DriverMessage.ToLeader.class, message)) {
       case DriverMessage.Begin _ -> {
         driverPlace = "loading";
-        barrier.begin(checkpoints.state.restoring().id(), this::stepDone);
+        barrier.begin(checkpoints.state.restoring().id(), logging("joining", this::stepDone));
       }
       case DriverMessage.OpenTable open ->
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
@@ -315,27 +315,26 @@ final class Epoch {
     run(step, this::stepDone);
   }
 
-  /** Logs where the time of a load or a recovery goes. Rounds have events of their own. */
   private void run(DriverMessage.Step step, Consumer<EpochMessage.Report> done) {
+    barrier.run(step.kind(), step.input(), step.common(), step.own(), step.kind().isRound() ? done : logging(step.place(), done));
+  }
+
+  /** Logs where the time of a load or a recovery goes. Rounds have events of their own. */
+  private Consumer<EpochMessage.Report> logging(String place, Consumer<EpochMessage.Report> done) {
     long orderedNanos = now();
-    barrier.run(
-        step.kind(),
-        step.input(),
-        step.common(),
-        step.own(),
-        report -> {
-          if (!step.kind().isRound() && now() - driverBusySinceNanos >= WORTH_LOGGING_NANOS) {
-            LOG.info(
-                "step {} ({}) took {} ms after {} ms in the driver; {} computed longest, for {} ms",
-                report.step(),
-                step.place(),
-                (now() - orderedNanos) / 1_000_000,
-                (orderedNanos - driverBusySinceNanos) / 1_000_000,
-                plan.nameOf(report.slowest()),
-                report.computeMicros() / 1000);
-          }
-          done.accept(report);
-        });
+    return report -> {
+      if (now() - driverBusySinceNanos >= WORTH_LOGGING_NANOS) {
+        LOG.info(
+            "step {} ({}) took {} ms after {} ms in the driver; {} computed longest, for {} ms",
+            report.step(),
+            place,
+            (now() - orderedNanos) / 1_000_000,
+            (orderedNanos - driverBusySinceNanos) / 1_000_000,
+            plan.nameOf(report.slowest()),
+            report.computeMicros() / 1000);
+      }
+      done.accept(report);
+    };
   }
 
   private void stepDone(EpochMessage.Report report) {

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import tessera.core.health.Resource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -49,7 +50,12 @@ final class Rebalancing {
 
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
 
-  private record Preparation(String cause, List<Member> leaving, long untilTick) {}
+  private record Preparation(String cause, List<Member> leaving, long untilTick) {
+    /** Only a move that takes members out has a deadline. */
+    boolean isOptional() {
+      return untilTick == Long.MAX_VALUE;
+    }
+  }
 
   final Balancer balancer;
   private final HealthLedger ledger;
@@ -68,6 +74,7 @@ final class Rebalancing {
   private long now;
 
   private boolean restored;
+ private boolean lacksSpares;
 
   /** How long the set-up has taken, less its waiting for slow members. */
   private double setUpTicks;
@@ -119,22 +126,31 @@ final class Rebalancing {
     if (!loadsAll) {
       next.experience.reloaded(setUpTicks);
     }
-    // With a second copy of the loaded input, a recovery need not make the lost part again.
-    if (hasInputToFetch()
-        && metadata.spec().store().isEmpty()
-        && members.size() > 1
-        && next.experience.areLossesFrequent()
-        && !barrier.isPreparing()) {
-      barrier.prepare(
-          new EpochMessage.Prepare(
-              Assignment.understudies(metadata.owners.get().orElseThrow()),
-              IntStream.range(0, members.size()).toArray(),
-              /* loaded= */ true));
-    }
+    lacksSpares = metadata.spec().store().isEmpty();
+    keepSpares();
   }
 
   void ownersHaveBegun() {
     next.experience.ownersHaveBegun();
+    lacksSpares |= loadsAll;
+    keepSpares();
+  }
+
+  /** With a second copy of what is built, a recovery need not make the lost part again. */
+  private void keepSpares() {
+    if (lacksSpares
+        && hasInputToFetch()
+        && members.size() > 1
+        && next.experience.areLossesFrequent()
+        && preparation == null
+        && !barrier.isPreparing()) {
+      lacksSpares = false;
+      barrier.prepare(
+          new EpochMessage.Prepare(
+              Assignment.understudies(metadata.owners.get().orElseThrow()),
+              IntStream.range(0, members.size()).toArray(),
+              restored));
+    }
   }
 
   /** A round or a pass begins. */
@@ -192,6 +208,7 @@ final class Rebalancing {
       noMoveBeforeTick = now + 3 * MOVE_PATIENCE_TICKS;
     }
     if (move == null) {
+      keepSpares();
       return Optional.empty();
     }
     if (!restored || moveIfSaved(goesOn).isPresent() || (saveStuck && mayMoveUnsaved(move))) {
@@ -277,7 +294,7 @@ final class Rebalancing {
     if (free || heldUp || (decision != Action.STAY && (mayCheckpoint || !restored))) {
       List<Member> slow = slowMembers(available);
       if (!slow.isEmpty()) {
-        return unprepared(areSlow(slow), slow);
+        return leaveOut(slow, decision, health.choose(available, least));
       }
     }
     List<Member> pausing =
@@ -289,7 +306,7 @@ final class Rebalancing {
     List<Member> suspended =
         members.stream().filter(each -> ledger.reason(each).isPresent()).toList();
     if (!leaving.isEmpty()) {
-      prepareToLose(leaving, health.choose(available, least));
+      prepareToLose(whyUnwanted(leaving), leaving, health.choose(available, least));
     } else if (!suspended.isEmpty() && restored && mayCheckpoint) {
       return unprepared(whyUnwanted(suspended), List.of());
     } else if (preparation == null) {
@@ -298,6 +315,21 @@ final class Rebalancing {
           : helpWithLoad(health.choose(available, least));
     }
     return moveIfPrepared();
+  }
+
+  /** A slow processor still hands its partitions over sooner than they could be made again. */
+  private Optional<PendingMove> leaveOut(List<Member> slow, Action decision, List<Member> chosen) {
+    boolean handsOver =
+        decision == Action.MOVE
+            && (restored || loadsAll)
+            && hasInputToFetch()
+            && slow.stream().flatMap(each -> ledger.findingOn(each).stream()).allMatch(finding -> finding.resource() == Resource.PROCESSOR);
+    if (!handsOver) {
+      return unprepared(areSlow(slow), slow);
+    }
+    List<Member> leaving = members.stream().filter(each -> slow.contains(each) || ledger.isLeaving(each)).toList();
+    prepareToLose(areSlow(slow), leaving, chosen);
+    return moveIfPrepared().map(due -> new PendingMove(due.cause, now, slow));
   }
 
   private Optional<PendingMove> unprepared(String cause, List<Member> slow) {
@@ -324,7 +356,7 @@ final class Rebalancing {
   /**
    * Even a job that otherwise takes no checkpoints lets workers leave. More may follow the first.
    */
-  private void prepareToLose(List<Member> leaving, List<Member> chosen) {
+  private void prepareToLose(String cause, List<Member> leaving, List<Member> chosen) {
     Preparation earlier = preparation;
     if (earlier != null && earlier.leaving.equals(leaving)) {
       return;
@@ -333,10 +365,10 @@ final class Rebalancing {
         Math.min(
             now + LEAVING_PREPARATION_TICKS, earlier == null ? Long.MAX_VALUE : earlier.untilTick);
     if (barrier.isPreparing()) {
-      preparation = new Preparation(whyUnwanted(leaving), List.of(), untilTick);
+      preparation = new Preparation(cause, List.of(), untilTick);
       return;
     }
-    preparation = new Preparation(whyUnwanted(leaving), leaving, untilTick);
+    preparation = new Preparation(cause, leaving, untilTick);
     List<Member> staying = members.stream().filter(Set.copyOf(chosen)::contains).toList();
     // If most leave, newcomers must take their partitions, or the few that stay would have too
     // many.
@@ -364,8 +396,7 @@ final class Rebalancing {
       return Optional.empty();
     }
     preparation = null;
-    if (!(balancer.hasRoundsLeft() && barrier.isPrepared())
-        && members.stream().noneMatch(ledger::isLeaving)) {
+    if (pending.isOptional() && !(balancer.hasRoundsLeft() && barrier.isPrepared())) {
       calledOff = true;
       next.aimAt(Optional.empty(), false);
       return Optional.empty();

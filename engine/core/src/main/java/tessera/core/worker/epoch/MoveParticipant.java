@@ -130,7 +130,8 @@ final class MoveParticipant {
             "prepare " + index,
             () -> {
               for (int item = next.getAndIncrement(); item < items; item = next.getAndIncrement()) {
-                work.run(thread, item);
+                scope.checkAborted();
+ work.run(thread, item);
               }
               ended.complete(true);
             });
