@@ -52,7 +52,7 @@ public final class ResultCopies {
         List<Block> blocks = results.get(held.stage(), held.task()).blocks();
         long bytes = blocks.stream().mapToLong(block -> block.bytes().length()).sum();
         boolean lasting = held.nanos() > 0 && runner.lastingStages.contains(held.stage());
-offers.add(new Offer(held.stage(), held.task(), bytes, lasting));
+        offers.add(new Offer(held.stage(), held.task(), bytes, lasting));
       }
     }
     return offers;

@@ -1,19 +1,19 @@
 package tessera.core.stage;
 
-import java.util.Set;
-import java.util.HashSet;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import tessera.core.input.LocalFile;
@@ -98,8 +98,10 @@ public final class StageRunner {
             parts.stream()
                 .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
                 .toList();
-        parts.stream().filter(part -> lastingKinds.contains(part.kind())).forEach(part -> lastingStages.add(part.stage()));
-Backlog backlog = new Backlog(worker, placement.workers(), known, own);
+        parts.stream()
+            .filter(part -> lastingKinds.contains(part.kind()))
+            .forEach(part -> lastingStages.add(part.stage()));
+        Backlog backlog = new Backlog(worker, placement.workers(), known, own);
         yield new RunStep(
             parts, summaryBytes, works, backlog, live, results, files, machine, worker);
       }

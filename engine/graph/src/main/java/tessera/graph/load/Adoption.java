@@ -1,15 +1,15 @@
 package tessera.graph.load;
 
-import java.util.stream.Collectors;
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tessera.core.stage.ResultCopies;
 import tessera.core.stage.ResultCopies.Offer;
 import tessera.core.stage.Stage;
@@ -36,9 +36,9 @@ final class Adoption {
   final Set<Long> byPartition = new ConcurrentSkipListSet<>();
 
   /** The one of those that has files. */
- volatile long filesStage;
+  volatile long filesStage;
 
- private final Set<Long> readyMoves = new ConcurrentSkipListSet<>();
+  private final Set<Long> readyMoves = new ConcurrentSkipListSet<>();
   private final ResultCopies copies;
 
   Adoption(StageRunner runner) {
@@ -59,11 +59,13 @@ final class Adoption {
   }
 
   void await(BooleanSupplier condition, TaskThreads threads) throws IOException {
-    threads.forEach(1, (thread, _) -> {
-      while (!condition.getAsBoolean()) {
-        copies.pause(thread);
-      }
-    });
+    threads.forEach(
+        1,
+        (thread, _) -> {
+          while (!condition.getAsBoolean()) {
+            copies.pause(thread);
+          }
+        });
   }
 
   /** After rounds: the same move may be planned again, when its files are gone. */
@@ -87,12 +89,16 @@ final class Adoption {
       Handover handover, int giver, BiPredicate<Offer, Integer> usedByRounds, TaskThread thread) {
     Stock stock = stockOf(giver, moveOf(handover), thread);
     Predicate<Offer> isPartition = each -> stock.byPartition.contains(each.stage());
-    Set<Integer> withFiles = stock.results.stream().filter(each -> each.stage() == filesStage).map(Offer::task).collect(Collectors.toSet());
- List<Offer> partitions =
+    Set<Integer> withFiles =
+        stock.results.stream()
+            .filter(each -> each.stage() == filesStage)
+            .map(Offer::task)
+            .collect(Collectors.toSet());
+    List<Offer> partitions =
         stock.results.stream()
             .filter(each -> isPartition.test(each) && each.task() < handover.nextOwners().length)
             .filter(each -> handover.nextOwners()[each.task()] == handover.worker())
-.filter(each -> each.stage() == filesStage || !withFiles.contains(each.task()))
+            .filter(each -> each.stage() == filesStage || !withFiles.contains(each.task()))
             .toList();
     byPartition.addAll(stock.byPartition);
     copies.fetch(handover, giver, partitions, thread);
@@ -101,7 +107,11 @@ final class Adoption {
         stock.results.stream()
             .filter(each -> share.test(each.task()))
             .filter(isPartition.negate())
-            .filter(each -> handover.loaded() ? usedByRounds.test(each, giver) : !handover.isSpare() || each.lasting())
+            .filter(
+                each ->
+                    handover.loaded()
+                        ? usedByRounds.test(each, giver)
+                        : !handover.isSpare() || each.lasting())
             .toList();
     copies.fetch(handover, giver, others, thread);
   }

@@ -1,10 +1,9 @@
 package tessera.graph.load;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.BitSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,12 +64,6 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** The room that rounds want, for copies of two checkpoints, beside a byte for each edge. */
   private static final long DISK_BYTES_PER_VERTEX = 40;
 
-  /**
-   * A job that has renewed its spare copies so often will lose more workers, and files then repay
-   * their writing: their adopter lays nothing out, which takes a cold JVM seconds.
-   */
-  private static final int SPARES_BEFORE_FILES = 3;
-
   private final Graph handle;
   private final GraphInput input;
   private final BlockSizes sizes;
@@ -93,8 +86,6 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   /** Whether this epoch's load has brought the owners their rows. */
   private volatile boolean drafting;
-
- private final AtomicInteger spares = new AtomicInteger();
 
   private volatile Row.Type idType = Row.Type.UINT64;
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
@@ -231,7 +222,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       }
       case Command.Survey survey -> {
         drafting = false;
- idType = survey.idType();
+        idType = survey.idType();
         hasWeights = survey.hasWeights() && form.weighted();
         GraphBuilder held = under(survey.partitioning(), placement.machines().get(worker));
         held.settle();
@@ -240,7 +231,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
             Loader.WRITING_FILES,
             owned,
             threads -> {
-              writeFiles(spares.get() >= SPARES_BEFORE_FILES ? _ -> true : held.droppedKeeping(kept)::get, threads);
+              writeFiles(held.droppedKeeping(kept)::get, threads);
               held.keepOnly(kept);
             });
       }
@@ -273,12 +264,13 @@ public final class GraphTable implements KernelInput, KeyRanges {
       Handover handover, BiPredicate<ResultCopies.Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
     boolean complete = handover.loaded() && settled;
- spares.addAndGet(handover.isSpare() ? 1 : 0);
+
     if (complete) {
       IntPredicate kept = each -> handover.nextOwners()[each] == handover.worker();
       BitSet dropped = builder().droppedKeeping(kept);
       // Files take longer to write than an epoch may last, so rows will do as a spare.
-      writeFiles(each -> dropped.get(each) && !(handover.isSpare() && holdsResultOf(each)), threads);
+      writeFiles(
+          each -> dropped.get(each) && !(handover.isSpare() && holdsResultOf(each)), threads);
     } else if (handover.isSpare()) {
       adoption.await(() -> drafting || settled, threads);
     }
@@ -409,7 +401,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
     held = new GraphBuilder(form, sizes, graph);
     LaidOutResults results = new LaidOutResults(runner, held, partitions);
     adoption.byPartition.add(results.stage);
- adoption.filesStage = results.stage;
+    adoption.filesStage = results.stage;
     laidOut = results;
     builder = held;
     return held;
@@ -417,7 +409,8 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   /** Whether a partition's rows or files are here. */
   private boolean holdsResultOf(int partition) {
-    return adoption.byPartition.stream().anyMatch(stage -> runner.result(stage, partition).isPresent());
+    return adoption.byPartition.stream()
+        .anyMatch(stage -> runner.result(stage, partition).isPresent());
   }
 
   private void writeFiles(IntPredicate wanted, TaskThreads threads) throws IOException {
@@ -450,7 +443,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       added.forEach(rows -> rowsToSave.put(rows.partition(), rows));
     }
     adoption.byPartition.add(built);
- drafting = true;
+    drafting = true;
     builder().draft(added, hasWeights, threads);
   }
 

@@ -1,6 +1,5 @@
 package tessera.graph.load;
 
-import tessera.graph.ranges.Shares;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +29,7 @@ import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ranges.RangePartitioner;
 import tessera.graph.ranges.RowSummary;
+import tessera.graph.ranges.Shares;
 import tessera.protocol.Placement;
 import tessera.protocol.Since;
 import tessera.protocol.Wire;
@@ -131,8 +131,7 @@ final class Loader {
 
   InputTable.Loaded load(Optional<Partitioning> fixedRanges) throws IOException {
     RowSource.Scanned scanned = source.scan(stages);
-    double[] speeds =
-        Shares.trusted(scanned.speeds());
+    double[] speeds = Shares.trusted(scanned.speeds());
     List<RowStage> rows = scanned.rows();
     Optional<Partitioning> beforeReversing = Optional.empty();
     RuleCounts shaped = RuleCounts.NONE;
@@ -389,7 +388,8 @@ final class Loader {
       held = run(new Command.ReplyToKeys());
     }
     // A job that has been interrupted may soon want spare copies of the rows.
-    if (!keepsRows(input) && (!stages.isResumed() || steps.store().isPresent() || held.shortOfDisk())) {
+    if (!keepsRows(input)
+        && (!stages.isResumed() || steps.store().isPresent() || held.shortOfDisk())) {
       stages.drop(built(layout.partitioning));
     }
     if (storeFiles(files) || held.shortOfDisk()) {

@@ -99,7 +99,7 @@ public final class AnyIdGraphTable implements KernelInput {
         MergeBuckets.KIND,
         (command, _) -> new MergeBuckets(Wire.decode(MergeBuckets.Command.class, command), store));
     runner.outlastsLoad(MergeBuckets.KIND);
- NameScan.define(
+    NameScan.define(
         runner,
         READ_LIST,
         /* weighted= */ false,

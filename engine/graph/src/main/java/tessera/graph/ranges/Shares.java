@@ -26,8 +26,10 @@ public final class Shares {
 
   /** Measured speeds, where 1 is the median, without the differences that may be chance. */
   public static double[] trusted(double[] speeds) {
-    if (speeds.length == 0) { return speeds; }
- double[] sorted = Arrays.stream(speeds).sorted().toArray();
+    if (speeds.length == 0) {
+      return speeds;
+    }
+    double[] sorted = Arrays.stream(speeds).sorted().toArray();
     int quarter = Math.min(Math.ceilDiv(sorted.length, 4), (sorted.length - 1) / 2);
     double upper = sorted[sorted.length - 1 - quarter];
     boolean mixed = upper >= MIXED_SPREAD * sorted[quarter];

@@ -316,7 +316,12 @@ final class Epoch {
   }
 
   private void run(DriverMessage.Step step, Consumer<EpochMessage.Report> done) {
-    barrier.run(step.kind(), step.input(), step.common(), step.own(), step.kind().isRound() ? done : logging(step.place(), done));
+    barrier.run(
+        step.kind(),
+        step.input(),
+        step.common(),
+        step.own(),
+        step.kind().isRound() ? done : logging(step.place(), done));
   }
 
   /** Logs where the time of a load or a recovery goes. Rounds have events of their own. */

@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.health.Resource;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -11,6 +10,7 @@ import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
 import tessera.core.health.Judge;
 import tessera.core.health.Judge.Action;
+import tessera.core.health.Resource;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.store.Manifest;
@@ -74,7 +74,7 @@ final class Rebalancing {
   private long now;
 
   private boolean restored;
- private boolean lacksSpares;
+  private boolean lacksSpares;
 
   /** How long the set-up has taken, less its waiting for slow members. */
   private double setUpTicks;
@@ -323,11 +323,14 @@ final class Rebalancing {
         decision == Action.MOVE
             && (restored || loadsAll)
             && hasInputToFetch()
-            && slow.stream().flatMap(each -> ledger.findingOn(each).stream()).allMatch(finding -> finding.resource() == Resource.PROCESSOR);
+            && slow.stream()
+                .flatMap(each -> ledger.findingOn(each).stream())
+                .allMatch(finding -> finding.resource() == Resource.PROCESSOR);
     if (!handsOver) {
       return unprepared(areSlow(slow), slow);
     }
-    List<Member> leaving = members.stream().filter(each -> slow.contains(each) || ledger.isLeaving(each)).toList();
+    List<Member> leaving =
+        members.stream().filter(each -> slow.contains(each) || ledger.isLeaving(each)).toList();
     prepareToLose(areSlow(slow), leaving, chosen);
     return moveIfPrepared().map(due -> new PendingMove(due.cause, now, slow));
   }

@@ -131,7 +131,7 @@ final class MoveParticipant {
             () -> {
               for (int item = next.getAndIncrement(); item < items; item = next.getAndIncrement()) {
                 scope.checkAborted();
- work.run(thread, item);
+                work.run(thread, item);
               }
               ended.complete(true);
             });
