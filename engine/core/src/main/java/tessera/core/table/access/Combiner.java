@@ -45,7 +45,6 @@ final class Combiner {
     void accept(long[] entries, int count);
   }
 
-  private final Merger merger;
   final int maxEntries;
   private final Sink sink;
   private final int stride;
@@ -64,7 +63,7 @@ final class Combiner {
   private long updatesSinceReview;
 
   Combiner(Merger merger, int width, long maxBytes, Sink sink) {
-    this.merger = merger;
+
     this.sink = sink;
     stride = 1 + width;
     maxEntries = LongMap.entriesWithin(maxBytes, width);
