@@ -148,7 +148,10 @@ final class Executors {
     }
     for (ExecutorSlot slot : byJob.values()) {
       if (slot.isDueToStart()) {
-        slot.start(pool, ++lastId, shareOf(slot));
+        // On a worker that has just joined, the first job has what it has on the others, and takes
+        // the spare process.
+        boolean first = !slot.hasBudget() && running().isEmpty();
+        slot.start(pool, ++lastId, first ? worker.heapBytes() : shareOf(slot));
       }
     }
   }
