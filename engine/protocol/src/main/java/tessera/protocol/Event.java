@@ -47,6 +47,7 @@ public record Event(long serial, String kind, List<Field> fields) {
           "expected_rounds",
           "kept_parts",
           "published_rows",
+          "kept_lines",
           "slowest_worker");
 
   /** Of a round or a pass: the job's aggregates that it updated. */

@@ -7,7 +7,7 @@ const HEIGHT = 56;
 const MOST_PLOTS = 8;
 /** The fields that every round has. The others are the job's aggregates. */
 const ROUND_FIELDS = new Set(['event', 'count', 'round', 'seconds', 'at', 'bytes_sent', 'compute_seconds', 'exchange_seconds',
-  'kernel', 'expected_rounds', 'kept_parts', 'published_rows', 'slowest_worker']);
+  'kernel', 'expected_rounds', 'kept_parts', 'published_rows', 'kept_lines', 'slowest_worker']);
 
 const format = value => Number.isInteger(value) ? roughly(value) : value.toPrecision(4);
 
