@@ -39,6 +39,9 @@ import tessera.protocol.Wire;
  * out what is missing.
  */
 final class Backlog {
+  /** Of a float, that leaves the exponent and four bits. */
+  private static final int IGNORED_COST_BITS = 19;
+
   /** Each steal costs a request to every victim. With 16 files each, a worker has about 30. */
   private static final int MAX_VICTIMS = 32;
 
@@ -372,14 +375,16 @@ final class Backlog {
     return Wire.encode(Reply.class, reply);
   }
 
-  /** Tasks of a larger order of magnitude go first, so that a worker's threads end together. */
+  /** Tasks that are a few percent larger go first, so that a worker's threads end together. */
   private static List<Unclaimed> inRunningOrder(List<Unclaimed> tasks) {
     int first = tasks.stream().anyMatch(each -> each.thieves.length > 0) ? tasks.size() / 2 : 0;
     return IntStream.range(0, tasks.size())
         .boxed()
         .sorted(Comparator.comparingInt(i -> Math.abs(i - first)))
         .map(tasks::get)
-        .sorted(Comparator.comparingInt(each -> Long.numberOfLeadingZeros(each.entry.cost)))
+        .sorted(
+            Comparator.comparingInt(
+                each -> -(Float.floatToIntBits((float) each.entry.cost) >> IGNORED_COST_BITS)))
         .sorted(Comparator.comparing(each -> !each.entry.begun))
         .toList();
   }

@@ -96,11 +96,19 @@ final class KeySorter {
     int middle = partition(range.from, range.to, least ? pivot + 1 : pivot);
     unsorted.push(new Range(middle, range.to, range.depth, pivot));
     if (least && middle - range.from > 1) {
-      readDigits(range.from, middle, range.depth + DIGIT_BYTES);
-      unsorted.push(new Range(range.from, middle, range.depth + DIGIT_BYTES, 0));
+      unsorted.push(descend(range.from, middle, range.depth + DIGIT_BYTES));
     } else {
       unsorted.push(new Range(range.from, middle, range.depth, range.floor));
     }
+  }
+
+  /** Reads the next digits that differ. The pages of a large site share several. */
+  private Range descend(int from, int to, int shared) {
+    int depth = shared;
+    while (!readDigits(from, to, depth)) {
+      depth += DIGIT_BYTES;
+    }
+    return new Range(from, to, depth, 0);
   }
 
   /** As in {@link DigitSort}, but each key moves with its digit. */
@@ -118,12 +126,17 @@ final class KeySorter {
     return end;
   }
 
-  /** It has no branch, so its cache misses overlap. */
-  private void readDigits(int from, int to, int depth) {
+  /** Returns whether any two differ. It has no branch, so its cache misses overlap. */
+  private boolean readDigits(int from, int to, int depth) {
+    long any = 0;
+    long all = -1;
     for (int i = from; i < to; i++) {
       int length = Math.min(DIGIT_BYTES, (int) keys[i] - depth);
       digits[i] = ByteString.prefix(text, startOf(keys[i]) + depth, length) >>> 1 | length;
+      any |= digits[i];
+      all &= digits[i];
     }
+    return any != all;
   }
 
   /** How many bytes its keys share, as far as their digits tell. */
