@@ -56,6 +56,23 @@ class CostOfFaultsTest {
     assertThat(numbers(job, "checkpoint", "round")).containsExactly(10.0, 11.0, 20.0, 30.0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobSavesMoreOftenAfterTwoLossesButNotAfterOneOfTwoWorkers(boolean together) {
+    Submission job = run(10);
+    awaitRound(job, 14);
+    cluster.workers().getLast().kill();
+    world.eventQueue().runFor(together ? SECOND / 2 : 4 * SECOND);
+
+    cluster.workers().getFirst().kill();
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(
+            numbers(job, "checkpoint", "round").stream()
+                .anyMatch(round -> round > 20 && round < 30))
+        .isEqualTo(!together);
+  }
+
   @Test
   void jobWithoutCheckpointsSavesNothingAfterAFaultEither() {
     Submission job = run(JobSpec.NEVER);

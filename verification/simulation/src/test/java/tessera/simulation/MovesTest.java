@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,6 @@ import tessera.testkit.world.Observer;
 
 /** Partitions move to newcomers, off leaving workers and off slow ones, when that pays. */
 class MovesTest {
-  private static final int WORKERS = 4;
 
   enum Work {
     LEDGER,
@@ -52,7 +52,10 @@ class MovesTest {
     NOTICE,
     JOINING,
     HALF_SPEED,
-    DEATHS
+    STARVED,
+    DEATHS,
+    /** Three of one group of holders. */
+    LOST_CHECKPOINT
   }
 
   private enum Fault {
@@ -64,6 +67,8 @@ class MovesTest {
   }
 
   private Cluster cluster;
+  private int workers = 4;
+  private int changeRound = 2;
   private int partitions = 32;
   private int rounds = 30;
   private int newcomers = 12;
@@ -133,6 +138,35 @@ class MovesTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"NUMBERS", "NAMES"})
+  void starvedWorkerHandsItsPartitionsOverBeforeItIsLeftOut(Work work) {
+    Ending ending = run(work, Change.STARVED);
+
+    assertThat(figures(ending, "moved", "workers")).contains(3.0);
+    assertThat(figures(ending, "round", "seconds")).hasSize(rounds);
+    assertThat(ranTasks).isFalse();
+  }
+
+  @Test
+  void survivorsReloadTheInputWhileTheyWaitForTheHoldersOfTheCheckpoint() {
+    workers = 8;
+    changeRound = 20;
+    List<Boolean> reloadedEarly = new ArrayList<>();
+
+    Ending ending =
+        run(
+            Work.NUMBERS,
+            Change.LOST_CHECKPOINT,
+            _ -> cluster.world().eventQueue().after(6 * SECOND, () -> reloadedEarly.add(ranTasks)));
+
+    assertThat(reloadedEarly).first().isEqualTo(true);
+    assertThat(figures(ending, "checkpoint_lost", "at").getFirst())
+        .isGreaterThan(figures(ending, "fault", "at").getFirst() + 11.5);
+    assertThat(Lines.ofParts(ending.files()))
+        .isEqualTo(Lines.ofParts(run(Work.NUMBERS, Change.NONE, _ -> {}).files()));
+  }
+
+  @ParameterizedTest
   @CsvSource({"LEDGER, NOTICE", "LEDGER, JOINING", "NAMES, NOTICE", "NUMBERS, JOINING"})
   void resultIsExactThroughAFaultInEveryPhaseOfAMove(Work work, Change change) {
     partitions = 16;
@@ -189,6 +223,9 @@ class MovesTest {
               giver(), Duration.ofSeconds(25), _ -> CountingCluster.takeAway(giver()));
       case JOINING -> IntStream.range(0, newcomers).forEach(_ -> cluster.addWorker());
       case HALF_SPEED -> giver().setSlowness(2);
+      case STARVED -> giver().setSlowness(10);
+      case LOST_CHECKPOINT ->
+          IntStream.of(0, 2, 4).mapToObj(cluster.workers()::get).forEach(Machine::kill);
       case DEATHS ->
           IntStream.range(0, 3)
               .forEach(
@@ -218,6 +255,7 @@ class MovesTest {
 
   private Ending run(Work work, Change change, Consumer<String> onPhase) {
     phases.clear();
+    AtomicBoolean changed = new AtomicBoolean();
     List<String> options =
         switch (work) {
           case LEDGER -> ledger().options();
@@ -227,7 +265,7 @@ class MovesTest {
     return new SingleJobRun(
             () -> slowed(work == Work.LEDGER ? new Ledger() : new PageRank()), options, links())
         .run(
-            WORKERS,
+            workers,
             partitions,
             seed,
             stage -> {
@@ -236,8 +274,11 @@ class MovesTest {
               stage
                   .submission()
                   .onRound(
-                      2,
+                      changeRound,
                       () -> {
+                        if (changed.getAndSet(true)) {
+                          return;
+                        }
                         cluster.world().addObserver(new Phases(onPhase));
                         make(change);
                       });

@@ -135,7 +135,9 @@ public record ReplicaSet(List<Integer> copies, List<Integer> striped) {
                     members::get,
                     Comparator.comparing(ReplicaSet::rack).thenComparing(Member::host)))
             .toList();
-    int groups = Math.max(1, order.size() / size);
+    // Any three of a group may destroy a file, so a stripe fewer is better than a larger group.
+    int least = size > COPIES && among.size() == members.size() ? size - 1 : size;
+    int groups = Math.clamp(order.size() / least, 1, Math.ceilDiv(order.size(), size));
     List<Integer> group = new ArrayList<>();
     for (int at = order.indexOf(self) % groups; at < order.size(); at += groups) {
       group.add(order.get(at));

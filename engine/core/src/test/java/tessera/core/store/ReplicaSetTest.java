@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,6 +45,19 @@ class ReplicaSetTest {
         }
       }
     }
+  }
+
+  @Test
+  void sixteenWorkersStripeWithinThreeGroups() {
+    List<Member> workers = workers(16, _ -> "one");
+
+    assertThat(
+            IntStream.range(0, 16)
+                .mapToObj(
+                    self -> Set.copyOf(ReplicaSet.of(workers, new Grid(16, 1), self).striped()))
+                .distinct()
+                .map(Set::size))
+        .containsExactlyInAnyOrder(6, 5, 5);
   }
 
   @Test
