@@ -1,5 +1,6 @@
 package tessera.core.table;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Arrays;
 import java.util.function.ObjIntConsumer;
 import tessera.core.table.primitive.LongMap;
@@ -15,9 +16,12 @@ import tessera.core.table.primitive.UpdateMap;
 public final class WorkerUpdates {
   public static final int STRIPES = 8;
 
+ /** After a round in which the threads had few keys in common. */
+ private static final int SKIPPED_ROUNDS = 16;
+
   private final int stride;
   private final UpdateMap[] stripes = new UpdateMap[STRIPES];
-  private volatile boolean used;
+  private final AtomicLong added = new AtomicLong(); private int roundsToSkip;
 
   WorkerUpdates(Merger merger, int width) {
     stride = 1 + width;
@@ -26,7 +30,7 @@ public final class WorkerUpdates {
 
   /** Takes entries from the front of an array, and overwrites it. Callable from any thread. */
   public void add(long[] entries, int count) {
-    used = true;
+    added.addAndGet(count);
     for (int from = 0, to = 0; from < count; from = to) {
       int stripe = stripeOf(entries[from * stride]);
       while (to < count && stripeOf(entries[to * stride]) == stripe) {
@@ -44,9 +48,9 @@ public final class WorkerUpdates {
     return (int) PairMap.hash(key) & (STRIPES - 1);
   }
 
-  /** Roughly how many keys it holds. */
-  public long size() {
-    return (long) STRIPES * stripes[0].size();
+  /** Whether it takes more, given about how many keys it may hold. */
+  public boolean isOpen(int maxKeys) {
+    return roundsToSkip == 0 && (long) STRIPES * stripes[0].size() < maxKeys;
   }
 
   public void drain(int stripe, ObjIntConsumer<long[]> sink) {
@@ -55,8 +59,13 @@ public final class WorkerUpdates {
 
   /** Once the round's kernels have returned: says whether there is anything to {@link #drain}. */
   boolean endKernels() {
-    boolean any = used;
-    used = false;
+    long entries = added.getAndSet(0);
+    boolean any = entries > 0;
+    if (!any) {
+      roundsToSkip = Math.max(0, roundsToSkip - 1);
+    } else if (Arrays.stream(stripes).mapToLong(UpdateMap::size).sum() > entries - entries / 4) {
+      roundsToSkip = SKIPPED_ROUNDS;
+    }
     for (int stripe = 0; !any && stripe < STRIPES; stripe++) {
       stripes[stripe].endRound();
     }

@@ -133,9 +133,8 @@ final class Combiner {
     updatesSinceReview = 0;
   }
 
-  /** If so, the worker's other threads probably hold the same. */
-  boolean holdsManyRepeatedKeys() {
-    return ((long) size() + map.waiting()) * stride >= MANY_LONGS && updates >= size() + size() / 2;
+  boolean holdsManyKeys() {
+    return ((long) size() + map.waiting()) * stride >= MANY_LONGS ;
   }
 
   /** Hands what the cache and the map hold to another sink. */

@@ -174,8 +174,7 @@ public final class NumberUpdates implements TableAccess {
     flushBatch();
     ownKeys.moveTo(null);
     if (outbox.hasOtherThreadsAndWorkers()
-        && combiner.holdsManyRepeatedKeys()
-        && table.combined().size() < combiner.maxEntries) {
+        && combiner.holdsManyKeys() && table.combined().isOpen(combiner.maxEntries)) {
       combiner.drainTo(table.combined()::add);
     }
     combiner.endRound(outbox.senderHash());
