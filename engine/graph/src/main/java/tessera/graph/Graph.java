@@ -191,7 +191,8 @@ public record Graph(
     /**
      * As for single numbers, but sends a whole row in one pass over the edges. Each element gets
      * what it would in a table of its own, and the bound of an exact sum holds for each apart.
-     * Weights play no part for ints. A row may have up to 4,096 elements.
+     * Weights play no part for ints. A row may have up to 4,096 elements. The rows are held until
+     * the round ends. For a table of doubles, add their bytes to the graph's {@link Reservation}.
      *
      * @param value is given a vertex and a row of zeros, and fills in what the vertex sends
      */

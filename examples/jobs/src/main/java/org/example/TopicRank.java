@@ -47,7 +47,11 @@ public final class TopicRank implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     Graph links =
-        Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+        Graph.declare(
+            tables,
+            "links",
+            GraphInput.from(options, GraphInput.Use.SEND_ALONG),
+            new Graph.Reservation(TOPICS * Double.BYTES, 0, 0));
     VertexValues file = VertexValues.declare(tables, "file", options.location("--topics"));
     long iterations = options.integer("--iterations", 0, 10_000, 30);
     double damping = options.number("--damping", 0, 1, 0.85);

@@ -33,9 +33,6 @@ import tessera.graph.VertexIds;
  * that it would get alone.
  */
 final class RanksOfSets implements Program {
-  /** For a reference to each page's weights. */
-  private static final Graph.Reservation MEMORY = new Graph.Reservation(8, 0, 0);
-
   /** Changes are counted in whole numbers of this, which add up alike in any order. */
   private static final double CHANGE_UNIT = 0x1p-60;
 
@@ -76,7 +73,9 @@ final class RanksOfSets implements Program {
     }
     this.damping = damping;
     Output output = tables.output(columnsOf(names));
-    links = Graph.declare(tables, "links", input.writtenTo(output), MEMORY);
+    // For a reference to each page's weights, and for the row that it sends.
+    var memory = new Graph.Reservation(Long.BYTES * (1L + names.size()), 0, 0);
+    links = Graph.declare(tables, "links", input.writtenTo(output), memory);
     seeds = new SeedSets(tables, links, options.location("--seeds"), names);
     limits = StoppingRule.Limits.from(options, 0);
     received = declareRows(tables, "received", links, names.size());

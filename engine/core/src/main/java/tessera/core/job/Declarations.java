@@ -5,14 +5,15 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.api.Aggregate;
 import tessera.api.DoubleAggregate;
+import tessera.api.FloatRows;
 import tessera.api.Input;
+import tessera.api.IntRows;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Keys;
 import tessera.api.LongAggregate;
 import tessera.api.Output;
 import tessera.api.Program;
-import tessera.api.RowTable;
 import tessera.api.Service;
 import tessera.api.Shared;
 import tessera.api.Table;
@@ -108,12 +109,12 @@ public record Declarations(
       Optional<RowFormat<?>> format = RowFormat.of(table);
       if (table.keys().equals(keys) && format.isPresent()) {
         elements += format.get().width();
-        sent += table instanceof RowTable<?> ? format.get().width() : 0;
+        sent += table instanceof FloatRows || table instanceof IntRows ? format.get().width() : 0;
         tables++;
       }
     }
     // Two versions, and a packed copy while a checkpoint is written. Rows have one more
-    // while they are sent along edges.
+    // while they are sent along edges, for which a job that sends vectors reserves room itself.
     long bytes = elements * (2 * Long.BYTES + 5) + sent * Long.BYTES;
     // Values that do not pack take 3 more, and totals that wait to be merged up to 8. The heap's
     // reserve covers that for one table only.

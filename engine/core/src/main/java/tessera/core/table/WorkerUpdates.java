@@ -1,7 +1,7 @@
 package tessera.core.table;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ObjIntConsumer;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
@@ -16,12 +16,13 @@ import tessera.core.table.primitive.UpdateMap;
 public final class WorkerUpdates {
   public static final int STRIPES = 8;
 
- /** After a round in which the threads had few keys in common. */
- private static final int SKIPPED_ROUNDS = 16;
+  /** After a round in which the threads had few keys in common. */
+  private static final int SKIPPED_ROUNDS = 16;
 
   private final int stride;
   private final UpdateMap[] stripes = new UpdateMap[STRIPES];
-  private final AtomicLong added = new AtomicLong(); private int roundsToSkip;
+  private final AtomicLong added = new AtomicLong();
+  private int roundsToSkip;
 
   WorkerUpdates(Merger merger, int width) {
     stride = 1 + width;

@@ -134,7 +134,7 @@ final class Combiner {
   }
 
   boolean holdsManyKeys() {
-    return ((long) size() + map.waiting()) * stride >= MANY_LONGS ;
+    return ((long) size() + map.waiting()) * stride >= MANY_LONGS;
   }
 
   /** Hands what the cache and the map hold to another sink. */

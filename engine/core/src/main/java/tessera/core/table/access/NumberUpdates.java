@@ -174,7 +174,8 @@ public final class NumberUpdates implements TableAccess {
     flushBatch();
     ownKeys.moveTo(null);
     if (outbox.hasOtherThreadsAndWorkers()
-        && combiner.holdsManyKeys() && table.combined().isOpen(combiner.maxEntries)) {
+        && combiner.holdsManyKeys()
+        && table.combined().isOpen(combiner.maxEntries)) {
       combiner.drainTo(table.combined()::add);
     }
     combiner.endRound(outbox.senderHash());
