@@ -1,6 +1,7 @@
 package tessera.cli.dashboard;
 
 import java.util.List;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
@@ -13,6 +14,8 @@ interface ClusterSource {
   List<String> controllers();
 
   List<TableInfo> publishedTables();
+
+  List<KeptInfo> keptGraphs();
 
   Reply.Progress events(String job, long afterSerial);
 

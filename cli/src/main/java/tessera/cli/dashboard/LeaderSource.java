@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.cli.operate.Logs;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
@@ -45,6 +46,11 @@ final class LeaderSource implements ClusterSource {
   @Override
   public List<TableInfo> publishedTables() {
     return client.publishedTables();
+  }
+
+  @Override
+  public List<KeptInfo> keptGraphs() {
+    return client.kept();
   }
 
   @Override

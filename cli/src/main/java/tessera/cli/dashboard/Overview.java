@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import tessera.cli.command.Json;
+import tessera.cli.operate.GraphCommand;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.operate.StatusText;
 import tessera.protocol.HotKey;
@@ -43,6 +44,7 @@ final class Overview {
         .put("chosen", chosen.map(Status.Job::name).orElse(""))
         .put("jobs", jobs.stream().map(Overview::job).toList())
         .put("published", source.publishedTables().stream().map(StatusJson::table).toList())
+        .put("graphs", source.keptGraphs().stream().map(GraphCommand::json).toList())
         .put("workers", status.workers().stream().map(worker -> worker(worker, id)).toList())
         .put("lost_workers", status.lostWorkers().stream().map(StatusJson::member).toList())
         .put("tables", tables.entrySet().stream().map(Overview::table).toList())

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import tessera.cli.Browser;
 import tessera.net.cluster.Address;
 import tessera.protocol.JobState;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
@@ -47,6 +48,7 @@ class DashboardTest {
       browser.awaitText("figures", "30 of 40", "57.2 s");
       browser.awaitText("aggregates", "change", "log scale", "dangling");
       browser.awaitText("published", "ranks", "2,900,000,000");
+      browser.awaitText("graphs", "web", "40,000,000,000 edges", "trust", "unreadable", "not yet");
       browser.photograph("dashboard-1000");
 
       assertThat(browser.evaluate("location.search").asText()).isEmpty();
@@ -140,6 +142,11 @@ class DashboardTest {
           @Override
           public Status status() {
             return new ThousandWorkers().status();
+          }
+
+          @Override
+          public List<KeptInfo> keptGraphs() {
+            return List.of();
           }
 
           @Override

@@ -14,6 +14,7 @@ import tessera.protocol.Health;
 import tessera.protocol.HotKey;
 import tessera.protocol.Identity;
 import tessera.protocol.JobState;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Processes;
@@ -80,6 +81,17 @@ final class ThousandWorkers implements ClusterSource {
                 List.of(slow),
                 counts)),
         List.of());
+  }
+
+  @Override
+  public List<KeptInfo> keptGraphs() {
+    var base =
+        new KeptInfo.Piece(KeptInfo.BASE, "", 9, "import", 0, 90L << 30, 3, Status.InStore.CURRENT);
+    var trust =
+        new KeptInfo.Piece(
+            "trust", "double", 11, "seeded", 0, 22L << 30, 0, Status.InStore.NOT_YET);
+    Map<String, Long> counts = Map.of("vertices", 2_900_000_000L, "edges", 40_000_000_000L);
+    return List.of(new KeptInfo("web", counts, base, List.of(trust), List.of()));
   }
 
   @Override

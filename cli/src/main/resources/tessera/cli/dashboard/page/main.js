@@ -7,7 +7,7 @@ import { showAggregates } from './aggregates.js';
 import { showRounds } from './rounds.js';
 import { showTimeline } from './timeline.js';
 import { showWorkers } from './workers.js';
-import { showCheckpoints, showHotKeys, showPublished, showTables } from './tables.js';
+import { showCheckpoints, showGraphs, showHotKeys, showPublished, showTables } from './tables.js';
 
 const PAUSE_MILLIS = 1000;
 const MOST_EVENTS = 20000;
@@ -47,6 +47,7 @@ function draw() {
   showTitle(job, wantedJob(), overview.shows_logs);
   const late = history.id === job?.id ? awaited(job, history.events, overview.workers) : [];
   showWorkers(overview.workers, overview.lost_workers, late);
+  showGraphs(overview.graphs);
   showPublished(overview.published);
   if (job && history.id === job.id) {
     showFigures(job, history.events, overview);

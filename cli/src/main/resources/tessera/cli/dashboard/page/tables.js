@@ -40,3 +40,16 @@ export function showPublished(tables) {
   list('published', rows, 'None. A job publishes its result with --publish NAME.',
     html('tr', {}, ['Name', 'From job'].map(name => html('th', {}, name)), ['Version', 'Rows', 'Size', 'Copies'].map(name => number(name, 'th'))));
 }
+
+const IN_STORE = { no_store: '–', not_yet: 'not yet', older: 'an older version', current: 'yes' };
+
+export function showGraphs(graphs) {
+  const row = (name, about, piece) => [
+    cell(name, ' ', faint(about)), cell(piece.job), number(count(piece.version)), number(bytes(piece.bytes)),
+    number(piece.copies || 'unreadable'), number(IN_STORE[piece.in_store])];
+  const rows = graphs.flatMap(graph => [
+    row(html('b', {}, graph.name), `${count(graph.vertices)} vertices, ${count(graph.edges)} edges`, graph),
+    ...graph.columns.map(column => row(`${graph.name}.${column.name}`, column.type, column))]);
+  list('graphs', rows, 'None. "run import --keep NAME" leaves a graph here for later jobs.',
+    html('tr', {}, ['Graph or column', 'From job'].map(name => html('th', {}, name)), ['Version', 'Size', 'Copies', 'In the store'].map(name => number(name, 'th'))));
+}

@@ -21,6 +21,8 @@ function story(event) {
       return `Skipped a corrupt copy of ${event.file} on ${event.holder}`;
     case 'published':
       return `Published version ${event.version} of ${event.table}`;
+    case 'kept':
+      return event.columns ? `Saved ${event.columns} in the graph ${event.graph}` : `Kept version ${event.version} of the graph ${event.graph}`;
     case 'done':
       return `Finished in ${seconds(event.seconds)}`;
     default:
