@@ -67,13 +67,11 @@ final class ExternalDraft {
     int maxKeys = Math.min(KeyBlock.MAX_KEYS, sizes.blockVertices());
     List<KeyBlock> blocks = new ArrayList<>();
     long fingerprint = 0;
-    for (int first = 0, end = 0; first < count; first = end) {
+    for (int first = 0, end; first < count; first = end) {
       int range = ranges.rangeOf(ids[first]);
       long last = ranges.last(range);
       int limit = Math.min(count, first + maxKeys);
-      while (end < limit && Long.compareUnsigned(ids[end], last) <= 0) {
-        end++;
-      }
+      end = Bits.firstAbove(ids, first, limit, last);
       IdBlock packed = IdBlock.write(ids, first, end, files().seldomRead());
       int route = routeNumbers.getAsInt();
       blocks.add(new KeyBlock(ranges.partition(range), route, packed));

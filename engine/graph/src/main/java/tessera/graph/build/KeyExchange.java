@@ -31,6 +31,7 @@ import tessera.graph.layout.MemoryBudget;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.Route;
 import tessera.graph.layout.RoutingTable;
+import tessera.graph.layout.Vertices;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -267,14 +268,7 @@ public final class KeyExchange {
         int count = keys.block.ids().count();
         int[] vertices = numbering.lookUp(keys.block.ids(), partition.vertices());
         long[] isSink = new long[Math.ceilDiv(count, Long.SIZE)];
-        int sinkCount = 0;
-        for (int key = 0; key < count; key++) {
-          int sink = partition.vertices().sinkBit(vertices[key]);
-          toSources[key - sinkCount] = vertices[key];
-          toSinks[sinkCount] = vertices[key];
-          isSink[key >>> 6] |= (long) sink << key;
-          sinkCount += sink;
-        }
+        int sinkCount = divide(vertices, count, partition.vertices(), toSources, toSinks, isSink);
         if (isNew) {
           entries.add(entry(keys, false, toSources, count - sinkCount, files.routes()));
           entries.add(entry(keys, true, toSinks, sinkCount, files.seldomRead()));
@@ -285,6 +279,20 @@ public final class KeyExchange {
       }
       partition.vertices().dropDirectory();
       partition.routing().update(entries, command.groups);
+    }
+
+    /** Returns how many are sinks. */
+    private static int divide(
+        int[] vertices, int count, Vertices all, int[] toSources, int[] toSinks, long[] isSink) {
+      int sinkCount = 0;
+      for (int key = 0; key < count; key++) {
+        int sink = all.sinkBit(vertices[key]);
+        toSources[key - sinkCount] = vertices[key];
+        toSinks[sinkCount] = vertices[key];
+        isSink[key >>> 6] |= (long) sink << key;
+        sinkCount += sink;
+      }
+      return sinkCount;
     }
 
     private static RoutingTable.Entry entry(

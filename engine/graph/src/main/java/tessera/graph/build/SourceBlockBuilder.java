@@ -152,6 +152,22 @@ final class SourceBlockBuilder {
     toBuckets.flush();
   }
 
+  /** Returns how many there are. */
+  private int findHubs(int[] degrees, char[] hubSlots) {
+    int hubs = 0;
+    for (int each = 0; each < degrees.length; each++) {
+      hubSlots[hubs] = (char) each;
+      hubs += degrees[each] >= hubDegree ? 1 : 0;
+    }
+    return hubs;
+  }
+
+  private void giveHandles(char[] hubSlots, int hubs, int firstHub) {
+    for (int hub = firstHub; hub < firstHub + hubs; hub++) {
+      handles[hubSlots[hub - firstHub]] = group.external.handleOfHub(hub);
+    }
+  }
+
   private double[] scale(double[] weights, int from, int to, double factor) {
     scaledWeights = scaledWeights.length < to ? new double[weights.length] : scaledWeights;
     for (int edge = from; edge < to; edge++) {
@@ -187,17 +203,11 @@ final class SourceBlockBuilder {
       int tile = group.external.tiles.getAndIncrement();
       int firstHandle = TargetBuckets.handle(sizes.hubBlocks() + tile, 0);
       char[] hubSlots = new char[degrees.length];
-      int hubs = 0;
+      int hubs = findHubs(degrees, hubSlots);
       Arrays.setAll(handles, each -> firstHandle + each);
       lists.begin(degrees.length);
-      for (int each = 0; each < degrees.length; each++) {
-        hubSlots[hubs] = (char) each;
-        hubs += degrees[each] >= hubDegree ? 1 : 0;
-      }
       int firstHub = group.external.hubs.getAndAdd(hubs);
-      for (int hub = firstHub; hub < firstHub + hubs; hub++) {
-        handles[hubSlots[hub - firstHub]] = group.external.handleOfHub(hub);
-      }
+      giveHandles(hubSlots, hubs, firstHub);
       hubSlots = Arrays.copyOf(hubSlots, hubs);
       built =
           new SourceBlock(

@@ -119,29 +119,34 @@ final class Sources {
       if (held == 0) {
         return;
       }
-      int[] clamped = new int[held];
       Map<Integer, Long> huge = new HashMap<>();
-      for (int slot = 0; slot < held; slot++) {
-        clamped[slot] = (int) Math.min(degrees[slot], Integer.MAX_VALUE);
-        if (degrees[slot] > Integer.MAX_VALUE) {
-          huge.put(slot, degrees[slot]);
-        }
-      }
+      int[] clamped = countDegrees(huge);
       blocks.add(
           new Block(
               IdBlock.write(ids, 0, held, file),
               file.append(clamped, 0, held),
               Map.copyOf(huge),
               largestWeights == null ? null : file.append(largestWeights, 0, held)));
-      for (int degree : clamped) {
-        histogram[Math.min(degree, GREATEST_DEGREE)]++;
-      }
+
       Arrays.fill(degrees, 0);
       if (largestWeights != null) {
         Arrays.fill(largestWeights, 0);
       }
       count = Math.addExact(count, held);
       held = 0;
+    }
+
+    /** Adds them to the histogram, and returns them as far as they fit in an {@code int}. */
+    private int[] countDegrees(Map<Integer, Long> huge) {
+      int[] clamped = new int[held];
+      for (int slot = 0; slot < held; slot++) {
+        clamped[slot] = (int) Math.min(degrees[slot], Integer.MAX_VALUE);
+        histogram[Math.min(clamped[slot], GREATEST_DEGREE)]++;
+        if (degrees[slot] > Integer.MAX_VALUE) {
+          huge.put(slot, degrees[slot]);
+        }
+      }
+      return clamped;
     }
 
     void writeListed() {

@@ -118,9 +118,7 @@ final class TargetBlockBuilder {
     List<Planned> planned = new ArrayList<>();
     numberKeys(blocks, sinks, false, planned);
     numberKeys(blocks, sinks, true, planned);
-    for (int edge = 0; edge < count; edge++) {
-      targets[edge] = scratch[targets[edge]];
-    }
+    replaceTargets(scratch);
     int[] starts = sort(planned.size());
     return IntStream.range(0, planned.size())
         .mapToObj(block -> write(planned.get(block), starts, block * sourceBlocks, into.files()))
@@ -143,11 +141,14 @@ final class TargetBlockBuilder {
     counts.add(targetIds, count, targets);
     int distinct = counts.rank();
     keys = counts.ids();
-    int[] ranks = counts.values();
-    for (int edge = 0; edge < count; edge++) {
-      targets[edge] = ranks[targets[edge]];
-    }
+    replaceTargets(counts.values());
     return distinct;
+  }
+
+  private void replaceTargets(int[] by) {
+    for (int edge = 0; edge < count; edge++) {
+      targets[edge] = by[targets[edge]];
+    }
   }
 
   /** Sorts the ids, and removes the repeats without a branch. */
@@ -261,9 +262,7 @@ final class TargetBlockBuilder {
 
   private void writeHubRows(TargetBlock block, int hubBlock, int from, int to, LocalFile file) {
     int rows = from == to ? 0 : block.keyCount();
-    for (int edge = from; edge < to; edge++) {
-      scratch[edge] = sortedTargets[edge];
-    }
+    widenTargets(from, to);
     hubSorter.sort(rows, scratch, sortedSlots, sortedWeights, from, to);
     for (int first = 0, end = 0; first < rows; first = end) {
       while (end < rows && hubSorter.edgesIn(first, end) < HUB_ROWS_EDGES) {
@@ -272,6 +271,12 @@ final class TargetBlockBuilder {
       block
           .hubRows()
           .add(new TargetBlock.HubRows(hubBlock, first, hubSorter.write(first, end, file)));
+    }
+  }
+
+  private void widenTargets(int from, int to) {
+    for (int edge = from; edge < to; edge++) {
+      scratch[edge] = sortedTargets[edge];
     }
   }
 

@@ -187,9 +187,7 @@ final class VertexNumbering {
       double @Nullable [] outWeights) {
     int[] vertices = lookUp(sources.ids(), index);
     int[] degreeBySlot = sources.degrees().read(new int[0]);
-    for (int slot = 0; slot < degreeBySlot.length; slot++) {
-      degrees[vertices[slot]] = degreeBySlot[slot];
-    }
+    placeDegrees(vertices, degreeBySlot);
     sources.hugeDegrees().forEach((slot, degree) -> hugeDegrees.put(vertices[slot], degree));
     if (outWeights != null) {
       double[] bySlot = Objects.requireNonNull(block.outWeights()).read(new double[0]);
@@ -198,6 +196,12 @@ final class VertexNumbering {
       }
     }
     return vertices[degreeBySlot.length - 1] + 1;
+  }
+
+  private void placeDegrees(int[] vertices, int[] bySlot) {
+    for (int slot = 0; slot < bySlot.length; slot++) {
+      degrees[vertices[slot]] = bySlot[slot];
+    }
   }
 
   private EdgePartition.InternalRows withTargets(

@@ -72,8 +72,8 @@ public class IdIndex implements DenseKeys {
     gapBytes = Math.ceilDiv(Bits.toHold(union), Byte.SIZE);
     gapMask = Bits.mask(Byte.SIZE * gapBytes);
     gaps = new byte[Math.toIntExact((long) count * gapBytes + Long.BYTES)];
-    for (int i = 0; i < count; i++) {
-      Bytes.putLong(gaps, i * gapBytes, ids[i] - frameIds[i >>> FRAME_BITS] - (i & IN_FRAME));
+    for (int from = 0; gapBytes > 0 && from < count; from += 1 << FRAME_BITS) {
+      packFrame(ids, from, Math.min(count - 1, from + IN_FRAME), gaps, gapBytes);
     }
     first = count == 0 ? 0 : ids[0];
     span = count == 0 ? 0 : ids[count - 1] - first;
@@ -218,9 +218,8 @@ public class IdIndex implements DenseKeys {
 
   private Bitmap bitmap() {
     long[] words = new long[(int) (span >>> 5) + 2];
-    for (int index = 0; index < count; index++) {
-      long offset = id(index) - first;
-      words[(int) (offset >>> 5)] |= 1L << (offset & 31);
+    for (int from = 0; from < count; from += 1 << FRAME_BITS) {
+      markFrame(from, Math.min(count - 1, from + IN_FRAME), words);
     }
     long before = 0;
     for (int word = 0; word < words.length; word++) {
@@ -229,5 +228,20 @@ public class IdIndex implements DenseKeys {
       before += own;
     }
     return new Bitmap(words);
+  }
+
+  // A long loop in a method that is seldom called would be compiled late, and twice.
+
+  private static void packFrame(long[] ids, int from, int last, byte[] gaps, int gapBytes) {
+    for (int i = from; i <= last; i++) {
+      Bytes.putLong(gaps, i * gapBytes, ids[i] - ids[from] - (i - from));
+    }
+  }
+
+  private void markFrame(int from, int last, long[] words) {
+    for (int index = from; index <= last; index++) {
+      long offset = id(index) - first;
+      words[(int) (offset >>> 5)] |= 1L << (offset & 31);
+    }
   }
 }

@@ -42,13 +42,12 @@ public final class Vertices extends IdIndex {
     sources = new long[Math.ceilDiv(count, Long.SIZE)];
     IntStream.Builder large = IntStream.builder();
     int greatest = 0;
-    for (int i = 0; i < count; i++) {
-      greatest = Math.max(greatest, outDegrees[i]);
-
-      degrees[i] = (char) Math.min(outDegrees[i], LARGE);
-      sources[i >>> 6] |= (long) Integer.signum(outDegrees[i]) << i;
-      if (outDegrees[i] >= LARGE) {
-        large.add(i);
+    for (int first = 0; first < count; first += Long.SIZE) {
+      int end = Math.min(count, first + Long.SIZE);
+      int ofWord = pack(outDegrees, first, end, degrees, sources);
+      greatest = Math.max(greatest, ofWord);
+      if (ofWord >= LARGE) {
+        IntStream.range(first, end).filter(i -> outDegrees[i] >= LARGE).forEach(large);
       }
     }
     largeVertices = large.build().toArray();
@@ -115,6 +114,19 @@ public final class Vertices extends IdIndex {
   /** As {@link #withEdges}, for the vertices that have none. */
   public long withoutEdges(int first, int from, int to) {
     return ~sources[first >>> 6] & inRange(first, from, to);
+  }
+
+  /** The vertices of one word. Returns their greatest degree. */
+  private static int pack(int[] outDegrees, int first, int end, char[] degrees, long[] sources) {
+    int greatest = 0;
+    long word = 0;
+    for (int i = first; i < end; i++) {
+      greatest = Math.max(greatest, outDegrees[i]);
+      degrees[i] = (char) Math.min(outDegrees[i], LARGE);
+      word |= (long) (-outDegrees[i] >>> 31) << i;
+    }
+    sources[first >>> 6] = word;
+    return greatest;
   }
 
   private static long inRange(int first, int from, int to) {
