@@ -20,8 +20,11 @@ Comparing lines stays, for kernels that change tables and for passes that begin 
 
 *A wrong guess:* that the last round could be saved when the pass is ordered. A program may compute for long before that, so it is saved at the expected last round too.
 
+**Measured.** 100M `sites` links as URLs on six one-thread workers, with a silent death at 40% of the output; one run, with the same bits.
+No round was repeated, 41 of 48 parts were kept, and the second pass took 0.8 s against 3.4 for a whole one.
+
 ## What is left
 
-- The parts in flight are lost with the epoch: one on each thread, which is half of all parts with the default number of partitions. Smaller parts would need a kernel that can be resumed.
+- The parts in flight are lost with the epoch: one on each thread. Smaller parts would need a kernel that can be resumed.
 - A recovery adopts and restores a lost partition even if its task is done.
 - A part is given up only between two writes, and only if the worker has finished another. No real store has been made slow for this.

@@ -18,10 +18,14 @@ Splitting and joining are one operation, `Regrouping`, which reads only the targ
 Blocks are copied from a file into the heap and not mapped, since the loops of a round run on arrays.
 
 A job without faults, moves or a store writes no files. It drops a partition's rows once they are laid out, and keeps only those of the scan. With `--store` the files are uploaded in place of those rows.
-They are smaller, but exist later, so a death during the layout or the upload still reads the dead worker's splits again.
+On `sites` they are about 1.5 times as large as the rows, by estimate, and they exist later, so a death during the layout or the upload still reads the dead worker's splits again.
 A graph that is only saved, or only has its vertices read, has no edges in its layout, and moves as rows.
+
+**Measured.** 100M `sites` links as URLs with `--store`, on six one-thread workers that shared four busy cores; single runs, with the same bits.
+Writing the files took 1.3 and 1.7 s of a load of 29. A recovery then took 1.2 s in all, of which adopting took under 0.3; building and laying out had taken 7 to 8 s at the load.
 
 ## What is left
 
 - A partition that has no file anywhere is laid out by one thread.
 - Only a worker that owns nothing reads its files before the pause of a move. All exchange keys during it.
+- With `--store` the load waits while the files are written, though not while they are uploaded.

@@ -69,7 +69,6 @@ The leader's traffic grows more slowly than the tasks. Requests between workers 
 
 ## What is left
 
-- **A built partition is still rows, and its new owner lays it out.** A layout combines the far edges of all a worker's partitions, and its routes name every other worker's group. A file for each partition needs groups of one, whose cost in totals has not been measured.
-- **Output parts are not tasks.** Survivors' finished parts are kept, but the dead worker's are written again, and rounds are repeated if the last checkpoint was not yet recorded. Holding the output for it would make every job pay.
+- Since then, [built partitions have become files](partition-files.md), [the output tasks](output-as-tasks.md), and replicas are made [only in the background](load-on-wide-clusters.md).
 - A worker reads one interval of the files. If that lies on two DataNodes, its death is made up for at their speed: 33 s in place of 8. Dealing at random would cost sorted input its locality.
 - Stages still end in barriers. Records and vectors are not stolen, run twice or copied.
