@@ -91,6 +91,6 @@ Comparing a row with its site's last one would spare about half the lookups of `
 
 - Compiling is still the largest entry in every stage after the scan. Those stages last two or three seconds, and a hot method that is deoptimised seems to stay in the interpreter until the optimising compiler reaches it.
 - The scan ends with over a second of mostly idle cores, since a compressed file cannot be split.
-- On real machines the merge waits for fetches. A holder reads a run's blocks one at a time, past the page cache. One read for each range has not been tried.
+- The merge on real machines is [taken up here](merge-at-scale.md), and the processor's time [here](urls-against-their-floors.md).
 - The runs' keys are now half of the temporary files. Where the dictionary is safe in a store, they could go after the merge.
 - If a worker dies that had stolen the translation of a run, that run's splits are read again.

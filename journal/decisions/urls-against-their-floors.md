@@ -1,0 +1,62 @@
+# Menus, the sort of names and Parquet: URLs against their floors
+
+Date: 2027-01-08. Status: standing.
+
+## The problem
+
+After [the first work on their speed](speed-of-urls.md), 500M links of URLs on 16 cores were 1.52 times as fast as at 05501d78 on `sites`, and 1.43 on `crawl`. The aims are 2.2 and 1.8.
+
+## The result
+
+**Both aims are still missed.** 65d2cad2 ran in turn with 05501d78, with [the same commands](../measurements/load-of-tasks-on-16-cores.md), on an EPYC without AVX-512. The outputs were not compared in this run.
+
+| Seconds for the whole process | 05501d78 | 65d2cad2 | Its load | Its rounds | Its output |
+|---|---|---|---|---|---|
+| `sites` | About 35 and 34 | 20.0, 21.2, 21.1 | 14.1, 15.1, 14.8 | 2.4, 2.7, 2.8 | 2.2, 2.2, 2.1 |
+| `crawl` | About 43 | 32.5 | 21.0 | 8.3 | 2.0 |
+
+A slip in the script lost the old build's own times. Those above are estimated from the times of whole turns: 37.1 and 34.4 s for `sites` with a report on a profile, and 77.0 for both inputs.
+
+## Each stage beside its floor
+
+Processor nanoseconds a link on `sites`, from `perf` on those 16 cores; 554 in all. Stages are told apart to about half a second, which is 15. Floors marked * are from bare prototypes on `crawl`, on a faster processor.
+
+| Stage | Now | Of that | Floor |
+|---|--:|---|---|
+| Start | 30 | Nearly all loading and compiling | |
+| Scan | 215 | zstd 58; fields and menus 17; lookups 28; keys 12; sort 35; copies 15; rows 8; compiling 17 | 117 to 131: zstd as it is, 38 to 41* for fields and lookups, and 21 to 32* for the sort |
+| Merge | 85 | The tree 27; copies and checksums 19; TLS and the kernel 11; compiling and collecting 14 | 21, for its loops alone and warm |
+| Rows and partitions | 45 | Compiling about 10 | |
+| Layout | 60 | Compiling about 15 | 19 to 28* |
+| Rounds | 60 | | |
+| Output | 59 | zstd 17; fingerprints of lines 6; compiling about 8 | 30, for its loops alone and warm |
+
+The merge and the layout are over twice their floors, and over a tenth of the job. No entry of the profile but zstd and the compiler reaches 6% of the job, and cores are idle for a fifth of it.
+The aim allows about 410 ns, so it takes two thirds of all that lies above those floors.
+
+## What each change gains by itself
+
+From one thread on a busy Zen 5. Ratios are medians of old and new code in turn in one JVM, whose single pairs vary by a fifth.
+
+| Change | Gain |
+|---|---|
+| A row's first targets are compared with those of its site's last row, and then neither split nor looked up (`Menus`). It stops if rows repeat too little | Fields and lookups fell from 67 ns a link to 33, by profiles that were scaled to zstd's share. Copies rose by 2. |
+| The sort keeps seven bytes beside each key until a range fits the cache | The sort fell from between 30 and 39 ns a link to 26; the scan took 0.92 of its time |
+| It passes over digits that all keys share | The scan of one file of `crawl` took 0.89 of its time, within the noise |
+| Parquet's pages are decompressed into reused arrays, and strings are read where they lie | The scan of rows in Parquet took 0.82 of its time |
+| Parquet's strings are coded in batches | Spelling and writing took 340 ns a page for 364. The old method was compiled five times |
+| A worker starts with its largest tasks | Not timed. The scan of `crawl` had ended with two seconds on two threads |
+
+## What failed
+
+- **Hints that counted edges.** A menu's origin was first given as a distance. A line that straddles two buffers goes to the other parser, so the count was wrong; a test found that before it was committed. Menus now have numbers.
+- **Menus for Parquet,** found after the rows are split: 0.96 of the scan's time, for 35 lines.
+- **Breaking the merge's ties 32 bytes at a time, without a branch:** 7% slower. Most ties are along a host or a directory, which is also why wider codes had not helped.
+- **Reversing a usual host without a loop:** 8.5 ns a link against 8.1.
+
+## What is left
+
+- Each fetched byte is allocated three times: as the answer, as its frame, and decoded. With the blocks' buffers, a merge makes 24 bytes of garbage a link. Answers that travel as payloads, and are read in place, should save about 10 ns.
+- Rows are encoded three times and decoded three times. Translating only what a menu does not repeat should save about 6 ns.
+- Compiling takes 58 ns in the optimising compiler alone, three quarters of it after the scan.
+- A worker with one thread does not merge while it waits for a bucket. On 144 such machines it waited for half of the stage, though it served others meanwhile.
