@@ -209,6 +209,14 @@ class IterateTest {
   }
 
   @Test
+  void anIdMayHaveAll64Bits() {
+    tester.file("links", "18446744073709551615 18446744073709551614\n").crashRuns(0);
+
+    assertThat(run("--state x=id == 18446744073709551615").lines())
+        .containsExactlyInAnyOrder("18446744073709551615 1.0", "18446744073709551614 0.0");
+  }
+
+  @Test
   void aFormulaMayBeTooLongForOneMethod() {
     tester.file("links", "1 2\n").crashRuns(0);
     String terms =
@@ -233,6 +241,8 @@ class IterateTest {
       --state r=1 + length('a') | at character 5: a formula computes only with numbers
       --state r=java.lang.System.exit(1) | at character 1: there is no function
       --state r=1 if true else 0 | at character 3: write a choice as
+      --state a=1; --state A=2 | differs only in case
+      --state a=1; --merge min | needs a --send
       --state weight=1 | weight has a meaning
       --state r=1; --update s=r; --rounds 1 | the state has only r
       --state r=1; --update r=r | needs --rounds or --until

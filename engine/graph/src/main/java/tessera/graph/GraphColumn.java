@@ -24,6 +24,11 @@ import tessera.api.Tables;
  */
 public record GraphColumn(int index, Graph graph, String column, String mention)
     implements Input<GraphColumn.View> {
+  /** Whether a name has a meaning of its own in formulas, so that no column may be saved under it. */
+  public static boolean isReserved(String name) {
+    return name.matches("id|inf|old|received|round|weight|out_weight|(in|out)_degree|(vertex|edge)_count");
+  }
+
   /**
    * Adds a column to a job's tables. If the graph lacks it, the job fails before it loads anything.
    */

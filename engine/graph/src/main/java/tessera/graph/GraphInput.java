@@ -141,6 +141,11 @@ public record GraphInput(
           "--columns: expected source,target or source,target,weight, found \"%s\""
               .formatted(String.join(",", files.columns())));
     }
+    for (String column : kept.into()) {
+      if (GraphColumn.isReserved(column)) {
+        throw new BadInputException(column + " has a meaning in formulas; give the column another name with --into");
+      }
+    }
     if (!kept.into().isEmpty() && kept.source().isEmpty()) {
       throw new BadInputException(
           "--into saves a column of a kept graph, so it needs --graph NAME in place of --input");

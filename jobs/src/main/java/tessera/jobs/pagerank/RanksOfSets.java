@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
@@ -72,10 +73,18 @@ final class RanksOfSets implements Program {
       throw new BadInputException("sets of seeds cannot start from earlier ranks");
     }
     this.damping = damping;
-    Output output = tables.output(columnsOf(names));
-    // For a reference to each page's weights, and for the row that it sends.
-    var memory = new Graph.Reservation(Long.BYTES * (1L + names.size()), 0, 0);
-    links = Graph.declare(tables, "links", input.writtenTo(output), memory);
+    List<String> columns = names.stream().map(RanksOfSets::columnOf).toList();
+    for (String column : columns) {
+      if (columns.stream().filter(column::equalsIgnoreCase).count() > 1) {
+        throw new BadInputException("two sets of seeds would both be the column " + column + "; rename one");
+      }
+    }
+    Output output = tables.output(Stream.concat(Stream.of(Column.id("id")), columns.stream().map(Column::float64)).toList());
+    // Also for a single set, so that a column's name does not depend on how many there are tonight.
+    List<String> into = input.kept().into();
+    GraphInput saved =
+        into.size() == 1 ? input.into(columns.stream().map(column -> into.getFirst() + "_" + column).toList()) : input;
+    links = Graph.declare(tables, "links", saved.writtenTo(output), MEMORY);
     seeds = new SeedSets(tables, links, options.location("--seeds"), names);
     limits = StoppingRule.Limits.from(options, 0);
     received = declareRows(tables, "received", links, names.size());
@@ -106,21 +115,18 @@ final class RanksOfSets implements Program {
   }
 
   /** A set may have any name, and a column only some. */
-  private static List<Column> columnsOf(List<String> sets) {
-    List<Column> columns = new ArrayList<>(List.of(Column.id("id")));
-    Set<String> taken = new HashSet<>(Set.of("id"));
-    for (String set : sets) {
-      String name = set.replaceAll("\\W", "_").replaceFirst("^(?=\\d|$)", "set_");
-      while (!taken.add(name.toLowerCase(Locale.ROOT))) {
-        name += "_" + columns.size();
-      }
-      columns.add(Column.float64(name));
-    }
-    return columns;
+  private static String columnOf(String set) {
+    return Pattern.compile("\\W")
+        .matcher(set)
+        .replaceAll(other -> "_x%X_".formatted(other.group().codePointAt(0)))
+        .replaceFirst("(?i)^(?=\\d|$|id$)", "set_");
   }
 
   @Override
   public void run(Controller controller) {
+    seeds.names.stream()
+        .filter(set -> !set.equals(columnOf(set)))
+        .forEach(set -> controller.note("The set " + set + " is the column " + columnOf(set)));
     double[] weights = seeds.load(controller);
     Rows ranks = new Rows(Arrays.stream(weights).map(weight -> 1 / weight).toArray(), 0);
     Rows before = new Rows(new double[weights.length], 0);

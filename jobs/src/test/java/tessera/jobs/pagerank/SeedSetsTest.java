@@ -61,7 +61,7 @@ class SeedSetsTest {
           .forEach((id, rank) -> alone.merge(id, rank, (a, b) -> a + " " + b));
     }
     assertThat(together.byKey()).isEqualTo(alone);
-    assertThat(together.notes()).contains("2 of 6 seeds are not in the graph, and are left out");
+    assertThat(together.notes()).contains("2 of 6 seeds are not in the graph, and are left out", "The set 7up is the column set_7up", "The set id is the column set_id");
   }
 
   @Test
@@ -101,6 +101,7 @@ class SeedSetsTest {
       delimiter = '|',
       textBlock =
           """
+      a 1 1;A 2 1 | would both be the column
       a 1 1;b 9000 1 | the set b has no seed in the graph
       a 1 1;b 2 -1 | sets:2: expected a weight that is finite
       a 1 1;b 2 | sets:2: expected 3 fields

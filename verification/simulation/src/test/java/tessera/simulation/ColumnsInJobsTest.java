@@ -2,6 +2,7 @@ package tessera.simulation;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import tessera.graph.GraphInput;
 
 /** The bundled jobs that read a kept graph's columns. */
 class ColumnsInJobsTest {
@@ -47,6 +49,24 @@ class ColumnsInJobsTest {
                 ids.stream().sorted(order).limit(count).map(String::valueOf).toList());
       }
     }
+  }
+
+  @Test
+  void aSetsColumnHasTheSameNameWhateverOtherSetsThereAre() {
+    keep("1 2\n", "1 0\n");
+    graphs.write("two", "a-b 1 1\na_b 2 1\n");
+    graphs.write("one", "a_b 1 1\n");
+
+    graphs.run("pagerank --graph web --seeds two --into t --iterations 0");
+    assertThat(graphs.export("t_a_x2D_b,t_a_b")).containsEntry("1", "1.0 0.0");
+    graphs.run("pagerank --graph web --seeds one --into t --iterations 0");
+    assertThat(graphs.export("t_a_b")).containsEntry("1", "1.0");
+  }
+
+  @Test
+  void noColumnMayHaveANameThatFormulasWouldHide() {
+    assertThatThrownBy(() -> GraphInput.kept("web", GraphInput.Use.VERTICES).into(List.of("out_degree")))
+        .hasMessageContaining("has a meaning in formulas");
   }
 
   @Test

@@ -8,14 +8,16 @@ import tessera.formats.expressions.Expression.Call;
 import tessera.formats.expressions.Expression.Constant;
 import tessera.formats.expressions.Expression.Mistake;
 import tessera.formats.expressions.Operator;
+import tessera.formats.expressions.Values;
 
 /**
- * Adds {@code ==} and {@code **} to SQL. The parser sees {@code =} and {@code *} at the same
+ * Adds {@code ==}, {@code **} and integers of any size to SQL. The parser sees {@code =} and {@code *} at the same
  * positions, and {@link #power} then gives the latter its precedence.
  */
 final class PythonOperators {
   private static final Pattern TOKEN =
-      Pattern.compile("'[^']*'|\"[^\"]*\"|==|\\*\\*|--|/[*/]|[()^&|~]|\\bif\\b(?!\\s*\\()");
+      Pattern.compile("'[^']*'|\"[^\"]*\"|==|\\*\\*|--|/[*/]|[()^&|~]|\\bif\\b(?!\\s*\\()|(?<![\\w.])\\d{19,}(?![\\w.])");
+  private static final Pattern LONG_INTEGER = Pattern.compile("-?\\s*\\d{19,}");
 
   private final String text;
   private final StringBuilder sql;
@@ -39,13 +41,23 @@ final class PythonOperators {
         case "^" -> throw new Mistake(at, "write a power as a ** b");
         case "&", "|", "~" -> throw new Mistake(at, "join conditions with and, or and not");
         case "if" -> throw new Mistake(at, "write a choice as if(condition, a, b)");
-        default -> {}
+        default -> {
+          if (Character.isDigit(text.charAt(token.start()))) {
+            sql.replace(token.start(), token.end(), "0".repeat(token.group().length()));
+          }
+        }
       }
     }
   }
 
   String asSql() {
     return sql.toString();
+  }
+
+  /** The value of an integer, which the parser did not see if it may not fit in a long. */
+  Number integerAt(int position, long parsed) {
+    Matcher digits = LONG_INTEGER.matcher(text).region(position - 1, text.length());
+    return digits.lookingAt() ? Values.number(digits.group().replaceAll("\\s", "")) : Long.valueOf(parsed);
   }
 
   boolean isPower(int position) {

@@ -67,7 +67,7 @@ public final class SqlExpressions implements Expression.Parser {
             new Expression.Name(base.column() + "." + field.getField().get().getValue(), at);
         case NullLiteral _ -> new Constant(null, at);
         case BooleanLiteral value -> new Constant(value.getValue(), at);
-        case LongLiteral value -> new Constant(value.getParsedValue(), at);
+        case LongLiteral value -> new Constant(python.integerAt(at, value.getParsedValue()), at);
         case DoubleLiteral value -> new Constant(value.getValue(), at);
         case DecimalLiteral value ->
             new Constant(Values.number(value.getValue().replace("_", "")), at);

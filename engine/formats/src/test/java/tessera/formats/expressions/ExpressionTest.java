@@ -35,6 +35,7 @@ class ExpressionTest {
       absent = 1 OR status = 200 | true
       absent = 1 AND status = 404 | false
       absent = 1 AND status = 200 |
+      18446744073709551615 - 18446744073709551614 == 1 and -9223372036854775808 + 9223372036854775807 == -1 | true
       absent IS NOT NULL | false
       status == 200 and url != '==' and not contains('a**b', '* ') | true
       3 * 2 ** 3 ** 2 / 2 == 768 and (3 * 2) ** 2 == 36 and (2 ** 3) ** 2 == 64 | true

@@ -8,6 +8,7 @@ import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Expression.Mistake;
 import tessera.formats.expressions.Operator;
 import tessera.formats.expressions.Values;
+import tessera.graph.GraphColumn;
 import tessera.graph.formula.Node.Extent;
 import tessera.graph.formula.Node.Source;
 
@@ -33,10 +34,6 @@ record Binder(
           "out_weight", Source.OUT_WEIGHT,
           "in_degree", Source.IN_DEGREE,
           "weight", Source.WEIGHT);
-
-  static boolean isReserved(String name) {
-    return BUILT_IN.containsKey(name) || name.matches("id|inf|old|received|round");
-  }
 
   Binder with(Map<String, Node> more) {
     Map<String, Node> all = new HashMap<>(names);
@@ -96,7 +93,7 @@ record Binder(
     } else if (word.equals("id")) {
       throw new Mistake(
           name.position(), "id can only be tested, as in id == 17 or id in ('a', 'b')");
-    } else if (isReserved(word) || word.contains(".")) {
+    } else if (GraphColumn.isReserved(word) || word.contains(".")) {
       String others =
           names.isEmpty()
               ? ""

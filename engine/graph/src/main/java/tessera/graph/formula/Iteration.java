@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.Options;
 import tessera.formats.expressions.Operator;
+import tessera.graph.GraphColumn;
 
 /** The options of {@code iterate}, with each formula as text under its name. */
 record Iteration(
@@ -27,8 +28,10 @@ record Iteration(
     require(
         !state.containsKey(UNNAMED) && !update.containsKey(UNNAMED),
         "--state and --update take NAME=FORMULA, with a name of letters, digits and underscores");
+    require(merge.isEmpty() || !send.isEmpty(), "--merge needs a --send");
     for (String name : state.keySet()) {
-      require(!Binder.isReserved(name), name + " has a meaning in formulas; choose another name");
+      require(state.keySet().stream().filter(name::equalsIgnoreCase).count() == 1, "--state " + name + ": another name differs only in case");
+      require(!GraphColumn.isReserved(name), name + " has a meaning in formulas; choose another name");
     }
     for (String name : update.keySet()) {
       require(
