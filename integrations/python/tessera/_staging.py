@@ -29,13 +29,16 @@ def table_of(frame: Any) -> Any:
 
 
 def _is_by_id(series: Any) -> bool:
-    """A column that was taken from a frame has a name, and the numbers of its rows as its index."""
-    if not hasattr(series, "index"):
+    """Integers may be ids or weights. They are taken for ids only if the index just counts the rows."""
+    if not hasattr(series, "index") or series.dtype.kind not in "iuf":
         return False
     index = series.index
-    from_frame = series.name not in (None, "weight") or index.equals(require("pandas").RangeIndex(len(index)))
-    numbers_rows = index.name is None and index.dtype.kind == "i" and from_frame
-    return series.dtype.kind == "f" or (series.dtype.kind in "iu" and not numbers_rows)
+    if series.dtype.kind == "f" or index.dtype.kind not in "iu":
+        return True
+    counts_rows = isinstance(index, require("pandas").RangeIndex) and (index.start, index.step, index.name) == (0, 1, None)
+    if not counts_rows or series.name in ("count", "weight"):
+        raise ValueError("a series of integers may hold ids or weights; give series.tolist() for ids, or series.astype(float) for weights by id")
+    return False
 
 
 class Staging:

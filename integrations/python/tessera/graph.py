@@ -116,7 +116,7 @@ class Graph:
         return self.iterate(columns)
 
     def add_columns(self, input: Any, columns: Sequence[str] | None = None, **options: Any) -> Graph:
-        """Saves numbers from files or a frame. A vertex that has no row gets ``default``, or 0.
+        """Saves numbers from files or a frame. A vertex that has no row, or a null or pandas' NaN, gets ``default``, or 0.
 
         :param columns: that of the ids, and then those to save. By default a frame's ``id``, and all its others
         """
@@ -125,7 +125,7 @@ class Graph:
                 input = input.rename_axis("id").to_frame()
             input = _staging.table_of(input)
             columns = sorted(input.column_names, key=lambda name: name != "id") if columns is None else list(columns)
-            input = input.select(columns)
+            input = {name: input[name].cast("double") if input[name].type == "bool" else input[name] for name in columns}
         return self.run("graph-load", input=input, columns=columns, **options)
 
     def export(self, columns: str | Sequence[str] | None = None, **options: Any) -> Graph:

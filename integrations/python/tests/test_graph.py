@@ -77,19 +77,22 @@ class FrameTest(OnCluster):
         with tessera.Cluster("cluster", staging="staging") as cluster:
             star = cluster.graph("star").load(pandas.DataFrame({"src": [1, 2, -3], "dst": [9, 9, 9]}))
             star.add_columns(pandas.Series({-3: 0.5, 77: 1.0}, name="spam"), default=-1)
+            star.add_columns({"seen": [True], "id": [9]})
             star.pagerank(seeds={1: 3, 2: 1}, iterations=0)
             found = star.to_pandas().sort_values("id").to_dict("list")
-        self.assertEqual(found, {"id": [-3, 1, 2, 9], "pagerank": [0, 0.75, 0.25, 0], "spam": [0.5, -1, -1, -1]})
+        self.assertEqual(found, {"id": [-3, 1, 2, 9], "pagerank": [0, 0.75, 0.25, 0], "seen": [0, 0, 0, 1], "spam": [0.5, -1, -1, -1]})
         self.assertEqual(list(Path("staging").iterdir()), [])
 
     def test_a_series_holds_ids_or_weights(self):
         import pandas
 
         frame = pandas.DataFrame({"page": [5, 6, 7], "votes": [1, 0, 2]})
-        for series in (frame[frame.votes != 0].page, pandas.Series([5, 7]), pandas.Index([5, 7])):
+        for series in (pandas.Series([5, 7]), pandas.Index([5, 7])):
             self.assertEqual(tessera._staging.table_of(series).to_pydict(), {"id": [5, 7]})
-        for series in (frame.set_index("page").votes, pandas.Series({5: 1, 6: 0, 7: 2.0})):
+        for series in (frame.set_index("page").votes.astype(float), pandas.Series({5: 1, 6: 0, 7: 2.0})):
             self.assertEqual(tessera._staging.table_of(series).to_pydict(), {"id": [5, 6, 7], "weight": [1, 0, 2]})
+        for series in (frame[frame.votes != 0].page, pandas.Series([1, 1, 1, 2]).value_counts(), pandas.Series([0, 0, 1]).value_counts()):
+            self.assertRaisesRegex(ValueError, "ids or weights", tessera._staging.table_of, series)
 
     def test_the_night_equals_a_plain_computation(self):
         import pandas

@@ -24,9 +24,12 @@ import tessera.api.Tables;
  */
 public record GraphColumn(int index, Graph graph, String column, String mention)
     implements Input<GraphColumn.View> {
-  /** Whether a name has a meaning of its own in formulas, so that no column may be saved under it. */
+  /**
+   * Whether a name has a meaning of its own in formulas, so that no column may be saved under it.
+   */
   public static boolean isReserved(String name) {
-    return name.matches("id|inf|old|received|round|weight|out_weight|(in|out)_degree|(vertex|edge)_count");
+    return name.matches(
+        "id|inf|old|received|round|weight|out_weight|(in|out)_degree|(vertex|edge)_count");
   }
 
   /**

@@ -143,7 +143,8 @@ public record GraphInput(
     }
     for (String column : kept.into()) {
       if (GraphColumn.isReserved(column)) {
-        throw new BadInputException(column + " has a meaning in formulas; give the column another name with --into");
+        throw new BadInputException(
+            column + " has a meaning in formulas; give the column another name with --into");
       }
     }
     if (!kept.into().isEmpty() && kept.source().isEmpty()) {

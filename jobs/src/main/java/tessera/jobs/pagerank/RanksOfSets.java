@@ -1,11 +1,7 @@
 package tessera.jobs.pagerank;
 
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,15 +72,21 @@ final class RanksOfSets implements Program {
     List<String> columns = names.stream().map(RanksOfSets::columnOf).toList();
     for (String column : columns) {
       if (columns.stream().filter(column::equalsIgnoreCase).count() > 1) {
-        throw new BadInputException("two sets of seeds would both be the column " + column + "; rename one");
+        throw new BadInputException(
+            "two sets of seeds would both be the column " + column + "; rename one");
       }
     }
-    Output output = tables.output(Stream.concat(Stream.of(Column.id("id")), columns.stream().map(Column::float64)).toList());
+    Output output =
+        tables.output(
+            Stream.concat(Stream.of(Column.id("id")), columns.stream().map(Column::float64))
+                .toList());
     // Also for a single set, so that a column's name does not depend on how many there are tonight.
     List<String> into = input.kept().into();
     GraphInput saved =
-        into.size() == 1 ? input.into(columns.stream().map(column -> into.getFirst() + "_" + column).toList()) : input;
-    links = Graph.declare(tables, "links", saved.writtenTo(output), MEMORY);
+        into.size() == 1
+            ? input.into(columns.stream().map(column -> into.getFirst() + "_" + column).toList())
+            : input;
+    links = Graph.declare(tables, "links", saved.writtenTo(output));
     seeds = new SeedSets(tables, links, options.location("--seeds"), names);
     limits = StoppingRule.Limits.from(options, 0);
     received = declareRows(tables, "received", links, names.size());

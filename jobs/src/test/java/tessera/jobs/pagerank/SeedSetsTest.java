@@ -61,7 +61,11 @@ class SeedSetsTest {
           .forEach((id, rank) -> alone.merge(id, rank, (a, b) -> a + " " + b));
     }
     assertThat(together.byKey()).isEqualTo(alone);
-    assertThat(together.notes()).contains("2 of 6 seeds are not in the graph, and are left out", "The set 7up is the column set_7up", "The set id is the column set_id");
+    assertThat(together.notes())
+        .contains(
+            "2 of 6 seeds are not in the graph, and are left out",
+            "The set 7up is the column set_7up",
+            "The set id is the column set_id");
   }
 
   @Test

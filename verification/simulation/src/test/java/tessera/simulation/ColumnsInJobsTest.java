@@ -65,7 +65,8 @@ class ColumnsInJobsTest {
 
   @Test
   void noColumnMayHaveANameThatFormulasWouldHide() {
-    assertThatThrownBy(() -> GraphInput.kept("web", GraphInput.Use.VERTICES).into(List.of("out_degree")))
+    assertThatThrownBy(
+            () -> GraphInput.kept("web", GraphInput.Use.VERTICES).into(List.of("out_degree")))
         .hasMessageContaining("has a meaning in formulas");
   }
 

@@ -11,12 +11,13 @@ import tessera.formats.expressions.Operator;
 import tessera.formats.expressions.Values;
 
 /**
- * Adds {@code ==}, {@code **} and integers of any size to SQL. The parser sees {@code =} and {@code *} at the same
- * positions, and {@link #power} then gives the latter its precedence.
+ * Adds {@code ==}, {@code **} and integers of any size to SQL. The parser sees {@code =} and {@code
+ * *} at the same positions, and {@link #power} then gives the latter its precedence.
  */
 final class PythonOperators {
   private static final Pattern TOKEN =
-      Pattern.compile("'[^']*'|\"[^\"]*\"|==|\\*\\*|--|/[*/]|[()^&|~]|\\bif\\b(?!\\s*\\()|(?<![\\w.])\\d{19,}(?![\\w.])");
+      Pattern.compile(
+          "'[^']*'|\"[^\"]*\"|==|\\*\\*|--|/[*/]|[()^&|~]|\\bif\\b(?!\\s*\\()|(?<![\\w.])\\d{19,}(?![\\w.])");
   private static final Pattern LONG_INTEGER = Pattern.compile("-?\\s*\\d{19,}");
 
   private final String text;
@@ -57,7 +58,9 @@ final class PythonOperators {
   /** The value of an integer, which the parser did not see if it may not fit in a long. */
   Number integerAt(int position, long parsed) {
     Matcher digits = LONG_INTEGER.matcher(text).region(position - 1, text.length());
-    return digits.lookingAt() ? Values.number(digits.group().replaceAll("\\s", "")) : Long.valueOf(parsed);
+    return digits.lookingAt()
+        ? Values.number(digits.group().replaceAll("\\s", ""))
+        : Long.valueOf(parsed);
   }
 
   boolean isPower(int position) {

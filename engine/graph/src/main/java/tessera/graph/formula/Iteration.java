@@ -30,8 +30,11 @@ record Iteration(
         "--state and --update take NAME=FORMULA, with a name of letters, digits and underscores");
     require(merge.isEmpty() || !send.isEmpty(), "--merge needs a --send");
     for (String name : state.keySet()) {
-      require(state.keySet().stream().filter(name::equalsIgnoreCase).count() == 1, "--state " + name + ": another name differs only in case");
-      require(!GraphColumn.isReserved(name), name + " has a meaning in formulas; choose another name");
+      require(
+          state.keySet().stream().filter(name::equalsIgnoreCase).count() == 1,
+          "--state " + name + ": another name differs only in case");
+      require(
+          !GraphColumn.isReserved(name), name + " has a meaning in formulas; choose another name");
     }
     for (String name : update.keySet()) {
       require(
