@@ -86,7 +86,9 @@ final class RanksOfSets implements Program {
         into.size() == 1
             ? input.into(columns.stream().map(column -> into.getFirst() + "_" + column).toList())
             : input;
-    links = Graph.declare(tables, "links", saved.writtenTo(output));
+    // For a reference to each page's weights, and for the row that it sends.
+    var memory = new Graph.Reservation(Long.BYTES * (1L + names.size()), 0, 0);
+    links = Graph.declare(tables, "links", saved.writtenTo(output), memory);
     seeds = new SeedSets(tables, links, options.location("--seeds"), names);
     limits = StoppingRule.Limits.from(options, 0);
     received = declareRows(tables, "received", links, names.size());
