@@ -17,6 +17,15 @@ After [the first work on their speed](speed-of-urls.md), 500M links of URLs on 1
 
 A slip in the script lost the old build's own times. Those above are estimated from the times of whole turns: 37.1 and 34.4 s for `sites` with a report on a profile, and 77.0 for both inputs.
 
+A few commits later, these gave the digests of 05501d78. They are single runs on four cores of an overloaded machine, where starting and compiling weigh more.
+
+| Seconds | `sites`, 100M links | The same shape in Parquet | `crawl`, 100M | 35M of `sites` with 140B | 17.5M of those, fully shuffled |
+|---|--:|--:|--:|--:|--:|
+| 05501d78 | 26.5 | 30.1 | 24.7 | 21.0 | 23.1 |
+| Now | 18.2 | 21.2 | 21.3 | 14.0 | 12.5 |
+
+One worker with `--memory 3g` loaded 402M links among 51M URLs in 47 s, and 05501d78 in 58. Temporary files peaked at 4,541 MiB against 4,147; built partitions are about 450 of those, by estimate.
+
 ## Each stage beside its floor
 
 Processor nanoseconds a link on `sites`, from `perf` on those 16 cores; 554 in all. Stages are told apart to about half a second, which is 15. Floors marked * are from bare prototypes on `crawl`, on a faster processor.
