@@ -32,6 +32,11 @@ public final class SimulatedLocalDisk implements LocalDisk {
     }
   }
 
+  /** The same for each, since some are never read again. */
+  public void corruptAll() {
+    open.forEach(file -> file.corrupt(world.random()));
+  }
+
   /** A full disk is found by writing to it. */
   @Override
   public long freeBytes() {

@@ -65,7 +65,7 @@ class LocalFilesTest {
         .process()
         .orElseThrow()
         .children()
-        .forEach(child -> child.process().localDisk().corruptOne());
+        .forEach(child -> child.process().localDisk().corruptAll());
 
     await(() -> job.state().stopped());
     assertThat(job.state()).isEqualTo(JobState.DONE);
