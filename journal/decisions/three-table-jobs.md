@@ -21,6 +21,19 @@ The build under "After" still counted equal updates, as described below, and its
 With the final code `UrlRank` took 26.5 s, and three rounds of `LabelCounts` in both directions took 30.6 s against 42.5. `SmallBatches` took 22.0 s, in a run
 whose processors were shared with other machines, so its gain is not confirmed. Placing by site is slower here because the generated graph has a few very large sites.
 
+## The floors
+
+A later aim was at most three times a loop's processor time. No change to the engine can reach that while the jobs stay as they are.
+These are processor seconds of all processes, from single runs of 2 workers of 2 threads on a busy machine, after [updates were batched](batched-tables.md).
+
+| Job | Loop | Job | Allowed | A floor |
+|---|--:|--:|--:|---|
+| `SmallBatches` | 2.6 | 78, and 99 at 05501d78 | 7.8 | With one example in each batch it takes 16.6, for its processes and 500 cold rounds. Without those, its own arithmetic and 2 GB of TLS would leave 3 ns for each of 800M operations |
+| `UrlRank`, 10M links | 7.6 | 85 | 23 | The prototype without an engine takes 164 ns to update a string, which is 18 for 110M. That leaves 5 to start, parse, and make 100M strings |
+| `LabelCounts`, 10M links both ways | 2.5 | 78 | 7.5 | The same prototype takes 34 ns to update a long, which is 6.8 for 200M, before any map is made |
+
+The loops number their keys once, and then index arrays. A job can do that too, with text ids, `sendAlong` and `Neighbours.gather`. The jobs are still 4 to 11 times above these floors.
+
 ## What was kept
 
 - **Large heaps grow only when they must.** A fifth of `UrlRank`'s processor time went to touching new pages. G1 expands the heap when pauses exceed a share of the
