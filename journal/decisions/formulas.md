@@ -1,6 +1,6 @@
 # Formulas, compiled onto `sendAlong`
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing. Only some formulas meet its aim.
 
 ## The problem
 
@@ -35,7 +35,21 @@ Its price is a second barrier, and that `sendChanges` cannot be used, since its 
 
 ## Figures
 
+`bench/night/run` timed whole calls from Python, 30 rounds into a column of a kept graph of `sites` with URLs. Each cell has three alternating runs, in seconds, on two workers.
+
+| | 500M links, 16 quiet cores | 100M links, 4 cores of a busy machine |
+|---|---|---|
+| The bundled `pagerank` | 3.8, 3.7, 3.5 | 2.0, 2.4, 1.7 |
+| `iterate`, with `1 - sum(received)` as the dangling rank | 5.4, 5.3, 5.0 (1.4 times) | 3.7, 3.5, 3.1 (1.7 times) |
+| `iterate`, with `sum(r * (out_degree == 0))` | 9.5, 9.8, 8.9 (2.5 times) | 6.0, 5.4, 5.4 (2.7 times) |
+| `assign` of one quotient | 1.5, 1.5, 1.6 | 1.1, 1.0, 0.8 |
+
+The rounds themselves take a fifth longer than the bundled job's, and the rest is the measuring pass.
+After the first column was measured, that pass lost one of its two additions, a look-up of the table for each vertex, and a scan in `keep`. The busy machine showed no gain from those.
+
+*A wrong guess.* The pass was expected to cost a few nanoseconds a source. It costs about 40. The profile suggests that calls from the shared loop over vertices are not inlined.
+
 ## What is left
 
-- Sending changes, as above.
+- Measuring within the round, which would also allow sending changes. It needs a safe guess of the scale.
 - A formula cannot read the target of an edge, or send against the edges within one job, as HITS needs.

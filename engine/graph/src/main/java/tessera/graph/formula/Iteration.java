@@ -60,13 +60,14 @@ record Iteration(
   static Iteration from(Options options) {
     options.describe(
         "--state",
-        "NAME=FORMULA: a number of each vertex, and its first value. It may be repeated.");
+        "A number of each vertex and its first value, as NAME=FORMULA. It may be repeated.");
     options.describe(
-        "--send", "[NAME=]FORMULA: what each edge carries from its source. It may be repeated.");
+        "--send", "What each edge carries from its source, as [NAME=]FORMULA. It may be repeated.");
     options.describe(
-        "--merge", "[NAME=]sum|min|max: how a vertex combines what it is sent; by default, sum.");
+        "--merge",
+        "How a vertex combines what it is sent, as [NAME=]sum|min|max; by default, sum.");
     options.describe(
-        "--update", "NAME=FORMULA: the next value, from the state and what was received.");
+        "--update", "The next value, from the state and what was received, as NAME=FORMULA.");
     options.describe("--until", "Stops after the round in which this condition holds.");
     options.describe("--rounds", "How many rounds. With --until, a limit that defaults to 1000.");
     var _ = options.text("--state");
