@@ -77,6 +77,23 @@ It could pay where the network is slow and costs no processor time.
 
 ## Results
 
+These are seconds in single runs of whole builds, so other changes share the credit: on 144 machines, fetches that bypass the relays above all. The later runs had other machines. Those of four cores took twice as long to generate the input.
+
+| | 16 machines: 7fbe254a | 905153cc | 144 machines: before | After |
+|---|--:|--:|--:|--:|
+| Scan | 104 | 129 | 54 | 34 |
+| Merge | 116 | 69 | 59 | 26 |
+| Translating rows | About 10 | 9 | 43 | 5 |
+
+I had predicted 55 to 65 s for the merge on 16. A worker there fetched 6.6 bytes a link in 9,600 answers, none of which went to its disk. Its threads waited for 29% of the stage, at about 110 MB/s each way.
+
+
 `LargeLoadTest` with named input, 1,000 workers, 128,000 files and a death now ends in about two minutes. It takes 27 steps, and 79 messages of 18 MB at the leader.
 
 A simulated text load on 200 workers took over twice as long as at 05501d78, and now 16.7 s against 17.8, in one run each.
+
+## What is left
+
+- The merge on 16 machines seems bound by the tunnel, which has never carried more than 145 MB/s each way. Answering threads were busy for under a fifth of the stage. If that limit is not the processor's, pushing during the scan would pay after all.
+- Building partitions there spent 33 s serving 1.5 GB. A holder reads and decodes a block at each end of a piece apart from the rest, to trim it. Try not trimming blocks that were cut for the partitions.
+- The driver takes 1.7 s between the scan and the merge on 144 machines.
