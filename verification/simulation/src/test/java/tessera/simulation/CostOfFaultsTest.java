@@ -68,8 +68,7 @@ class CostOfFaultsTest {
 
     await(() -> job.state() == JobState.DONE);
     assertThat(
-            numbers(job, "checkpoint", "round").stream()
-                .anyMatch(round -> round > 20 && round < 30))
+            numbers(job, "checkpoint", "round").containsAll(List.of(27.0, 28.0, 29.0)))
         .isEqualTo(!together);
   }
 
