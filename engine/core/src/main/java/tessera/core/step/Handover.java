@@ -85,7 +85,7 @@ public record Handover(
             .toArray();
   }
 
-  private boolean isLeaving(int member) {
+  public boolean isLeaving(int member) {
     return Arrays.stream(leaving).anyMatch(each -> each == member);
   }
 }

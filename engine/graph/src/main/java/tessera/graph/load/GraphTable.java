@@ -1,5 +1,6 @@
 package tessera.graph.load;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -86,6 +87,8 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   /** Whether this epoch's load has brought the owners their rows. */
   private volatile boolean drafting;
+
+ private volatile long builtStage;
 
   private volatile Row.Type idType = Row.Type.UINT64;
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
@@ -268,14 +271,18 @@ public final class GraphTable implements KernelInput, KeyRanges {
     if (complete) {
       IntPredicate kept = each -> handover.nextOwners()[each] == handover.worker();
       BitSet dropped = builder().droppedKeeping(kept);
-      // Files take longer to write than an epoch may last, so rows will do as a spare.
+      // Files may take longer to write than this worker has left, so rows will do then.
+ boolean urgent = handover.isLeaving(handover.worker());
       writeFiles(
-          each -> dropped.get(each) && !(handover.isSpare() && holdsResultOf(each)), threads);
+          each -> dropped.get(each) && !(urgent && holdsResultOf(each)), threads);
     } else if (handover.isSpare()) {
       adoption.await(() -> drafting || settled, threads);
     }
     adoption.fetch(handover, usedByRounds, threads);
     int[] adopted = handover.adopted();
+    if (handover.isSpare() && builder != null && handover.placement().partitionsOf(handover.worker()).length == 0) {
+      warmUp(adopted, threads);
+    }
     if (!Arrays.stream(adopted).allMatch(this::holdsResultOf)) {
       return false;
     }
@@ -389,22 +396,40 @@ public final class GraphTable implements KernelInput, KeyRanges {
     if (held != null) {
       held.keepOnly(_ -> false);
     }
-    LocalGraph graph =
-        new LocalGraph(
-            partitioning,
-            partitions,
-            files,
-            runner,
-            machine.heapBytes(),
-            handle.reservation(),
-            tableBytesPerVertex);
-    held = new GraphBuilder(form, sizes, graph);
+    held = newBuilder(partitioning, machine.heapBytes());
     LaidOutResults results = new LaidOutResults(runner, held, partitions);
     adoption.byPartition.add(results.stage);
     adoption.filesStage = results.stage;
     laidOut = results;
     builder = held;
     return held;
+  }
+
+  private GraphBuilder newBuilder(Partitioning partitioning, long heapBytes) {
+    LocalGraph graph =
+        new LocalGraph(
+            partitioning,
+            partitions,
+            files,
+            runner,
+            heapBytes,
+            handle.reservation(),
+            tableBytesPerVertex);
+    return new GraphBuilder(form, sizes, graph);
+  }
+
+  /** Drafts some of the partitions whose rows are here, only so that the code gets compiled. */
+  private void warmUp(int[] spares, TaskThreads threads) throws IOException {
+    List<StoredRows> rows = new ArrayList<>();
+    for (int each : spares) {
+      runner.result(builtStage, each).ifPresent(result -> rows.add(new StoredRows(each, result, input.weighted())));
+    }
+    GraphBuilder scratch = newBuilder(local().partitioning(), local().budget().heapBytes());
+    try {
+      scratch.draft(rows.stream().limit(threads.count()).toList(), hasWeights, threads);
+    } finally {
+      scratch.keepOnly(_ -> false);
+    }
   }
 
   /** Whether a partition's rows or files are here. */
@@ -443,7 +468,8 @@ public final class GraphTable implements KernelInput, KeyRanges {
       added.forEach(rows -> rowsToSave.put(rows.partition(), rows));
     }
     adoption.byPartition.add(built);
-    drafting = true;
+    builtStage = built;
+ drafting = true;
     builder().draft(added, hasWeights, threads);
   }
 

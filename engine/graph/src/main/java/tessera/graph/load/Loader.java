@@ -387,9 +387,9 @@ final class Loader {
       steps.run(encode(new Command.ExchangeKeys(held.exchange())), Map.of());
       held = run(new Command.ReplyToKeys());
     }
-    // A job that has been interrupted may soon want spare copies of the rows.
+    // A worker that gets notice has no time to write files, so it hands over the rows.
     if (!keepsRows(input)
-        && (!stages.isResumed() || steps.store().isPresent() || held.shortOfDisk())) {
+        && (steps.store().isPresent() || held.shortOfDisk())) {
       stages.drop(built(layout.partitioning));
     }
     if (storeFiles(files) || held.shortOfDisk()) {

@@ -39,6 +39,7 @@ final class EpochMembers {
 
   private Map<Member, Double> computeTimes = Map.of();
   private boolean tight;
+ private boolean keptSpares;
 
   /** The owners that a move aims at. It may take two epochs, if newcomers must first join. */
   private Optional<JobMetadata.Owners> aim = Optional.empty();
@@ -123,7 +124,7 @@ final class EpochMembers {
         ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
     // After a fault, those that have fetched a lost worker's partitions should still get them.
     boolean adopts = moving && aimIsDue;
-    JobMetadata.Owners owners = ownersAmong(members, adopts, moving && aim.isEmpty());
+    JobMetadata.Owners owners = moving ? ownersAmong(members, adopts, aim.isEmpty()) : ownersAfterFault(members);
     aim = aim.filter(each -> moving && !aimIsDue && members.containsAll(each.members()));
     aimIsDue = false;
     room.had(members, members.size());
@@ -147,6 +148,20 @@ final class EpochMembers {
         members,
         even || !experience.haveOwnersBegun(),
         worker -> computeTimes.getOrDefault(worker, 1.0));
+  }
+
+  /**
+   * While spare copies are kept, a newcomer warms up on those for one epoch. Its first partition
+   * would otherwise take it several times as long as others need for theirs.
+   */
+  private JobMetadata.Owners ownersAfterFault(List<Member> members) {
+    Set<Member> before = Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(members));
+    List<Member> warm = members.stream().filter(before::contains).toList();
+    if (!keptSpares || !health.canMakeDoWith(warm, members)) {
+      return ownersAmong(members);
+    }
+    JobMetadata.Owners owners = ownersAmong(warm);
+    return new JobMetadata.Owners(members, Assignment.survivingOwners(owners, members), Math.max(owners.mostWorkers(), members.size()));
   }
 
   /** Who would own what, if only these workers were left. */
@@ -175,6 +190,7 @@ final class EpochMembers {
   /** Partitions that lose their owner go to the members that were quick in the last epoch. */
   void epochEnded(Epoch epoch) {
     computeTimes = epoch.rebalancing.balancer.relativeTimes();
+ keptSpares = epoch.rebalancing.hasKeptSpares();
   }
 
   /** The job has got further on these members. */
