@@ -398,14 +398,21 @@ public final class JobHealth {
         .toList();
   }
 
-  /** Chooses the workers of an epoch that begins now. */
-  public List<Member> begin(List<Member> workers, int least) {
-    List<Member> chosen = choose(workers, least);
+  /**
+   * Chooses the workers of an epoch that begins now.
+   *
+   * @param planned the owners that a move was prepared for. One that has been named slow since then has handed nothing over, and stays for now
+   */
+  public List<Member> begin(List<Member> workers, int least, List<Member> planned) {
+    List<Member> spared = spared(workers, least);
+    Set<Member> wanted = new HashSet<>(choose(workers, least));
+    spared.stream().filter(planned::contains).forEach(wanted::add);
+    List<Member> chosen = workers.stream().filter(wanted::contains).toList();
     leftAnyOut = chosen.size() < workers.size();
     failures.values().forEach(each -> each.stayingOut = isExcluded(each));
     chosen.forEach(worker -> failuresOn(worker).ifPresent(each -> each.stayingOut = false));
     leftOut.removeIf(each -> chosen.contains(each) || !failureDetector.isAlive(each));
-    if (leftOut.addAll(spared(workers, least))) {
+    if (leftOut.addAll(spared.stream().filter(each -> !wanted.contains(each)).toList())) {
       removals = removals.isActive(ledger.now()) ? removals : new Backoff();
       removals.failed(ledger.now(), REMOVAL_TICKS);
     }

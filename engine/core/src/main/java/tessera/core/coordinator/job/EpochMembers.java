@@ -114,7 +114,8 @@ final class EpochMembers {
         executors
             .acquire(usable, health.choose(usable, least()))
             .filter(some -> room.mayFit(health.choose(some, least()), clock.now()));
-    ready.ifPresent(some -> record(health.begin(some, least()), moving));
+    List<Member> planned = aim.filter(_ -> moving && aimIsDue).map(JobMetadata.Owners::members).orElse(List.of());
+ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
     return ready.isPresent();
   }
 

@@ -52,7 +52,7 @@ final class Rebalancing {
 
   private record Preparation(String cause, List<Member> leaving, long untilTick) {
     /** Only a move that takes members out has a deadline. */
-    boolean isOptional() {
+    boolean isForBalance() {
       return untilTick == Long.MAX_VALUE;
     }
   }
@@ -338,6 +338,10 @@ final class Rebalancing {
     List<Member> leaving =
         members.stream().filter(each -> slow.contains(each) || ledger.isLeaving(each)).toList();
     prepareToLose(areSlow(slow), leaving, chosen);
+    if (restored && !barrier.isPrepared() && leaving.stream().noneMatch(ledger::isLeaving)) {
+      // Rounds go on until the judge runs out of patience, and may end first.
+      return Optional.empty();
+    }
     return moveIfPrepared().map(due -> new PendingMove(due.cause, now, slow));
   }
 
@@ -405,7 +409,8 @@ final class Rebalancing {
       return Optional.empty();
     }
     preparation = null;
-    if (pending.isOptional() && !(balancer.hasRoundsLeft() && barrier.isPrepared())) {
+    boolean pays = barrier.isPrepared() && (balancer.hasRoundsLeft() || !pending.isForBalance());
+    if (restored && !pays && members.stream().noneMatch(ledger::isLeaving)) {
       calledOff = true;
       next.aimAt(Optional.empty(), false);
       return Optional.empty();
