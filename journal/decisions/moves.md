@@ -71,6 +71,6 @@ Under a kill every T/10, a recovery in the rounds now takes 1 to 4.7 s. That lea
 
 - **The layout is the cost of every move.** A giver should shed a partition's work for nothing, and a worker that runs rounds should draft beside them. Until then balance seldom repays itself in 30 rounds.
 - A leaving worker's copies during a load are taken once, so what it makes afterwards is lost.
-- A batch job waits 12 s for the holders of a lost checkpoint, even if its rounds took less.
+- [A later entry](cost-of-a-loss.md) has what was done about faults since, and what a move costs now.
 - A serving job is not balanced by time, and its next owners restore only once the job has paused.
 - Records and vectors are not copied ahead.

@@ -31,3 +31,10 @@ for the vertices, shares are even. Twelve neighbours may now take a compressed s
 - **That what a worker claims could stand for its speed**, with no timing. A worker that reads one large file, or holds many replicas, would get a large share. It was not built.
 
 Moving partitions by the times of the first rounds was not built either. A worker goes on binning and sending for a partition that has left its group, so a move saves it only about half.
+
+## In proportion after all
+
+The power of 0.7 is the best guess of a machine's speed, but not the best share. Too large a share delays every step by its whole excess, and too small a one is divided among all the others. So a slow worker's share is now in proportion to its speed.
+
+A lone fast machine still gets no more. If the quartiles of the speeds differ by half, the cluster is of mixed kinds, and shares follow the speeds up to the upper quartile, if that fits the heaps.
+On four workers at 56 to 244% of the median speed the mean worker was then idle for 30% of the job, in one run. Neither change has been timed alone on real machines.

@@ -59,4 +59,4 @@ On six workers whose disks were so small that they dropped both rows and built p
 - Results stay in the store until the job ends, even those of a plan that was given up.
 - A restored job or table has no store. Copies are listed every minute, but their checksums are checked only when they are read.
 - Records and vectors are read again from the input.
-- Decommissioning ran once on a real YARN with Kerberos, with idle workers. Preemption is tested only as a message. The chart has met no cluster. No test has a store on HDFS or S3.
+- Decommissioning ran once on a real YARN with Kerberos, with idle workers. What the master does on either warning is tested without YARN (`WarningsTest`). The chart has met no cluster. No test has a store on HDFS or S3.

@@ -67,8 +67,7 @@ class CostOfFaultsTest {
     cluster.workers().getFirst().kill();
 
     await(() -> job.state() == JobState.DONE);
-    assertThat(
-            numbers(job, "checkpoint", "round").containsAll(List.of(27.0, 28.0, 29.0)))
+    assertThat(numbers(job, "checkpoint", "round").containsAll(List.of(27.0, 28.0, 29.0)))
         .isEqualTo(!together);
   }
 

@@ -51,7 +51,9 @@ class JobHealthTest {
         cluster.tick();
       }
       cluster.ledger.nameSlow(new Finding(all.get(slow), Resource.LINK, ""));
-      assertThat(job.begin(all, 1, all.subList(slow, 12))).as("in a move that was planned with it").isEqualTo(all.subList(slow, 12));
+      assertThat(job.begin(all, 1, all.subList(slow, 12)))
+          .as("in a move that was planned with it")
+          .isEqualTo(all.subList(slow, 12));
       assertThat(job.begin(all, 1, List.of())).isEqualTo(all.subList(slow + 1, 12));
     }
     assertThat(job.slowHosts()).containsExactlyInAnyOrder("w0", "w1");

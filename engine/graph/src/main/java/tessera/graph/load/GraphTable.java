@@ -1,8 +1,8 @@
 package tessera.graph.load;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -88,7 +88,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** Whether this epoch's load has brought the owners their rows. */
   private volatile boolean drafting;
 
- private volatile long builtStage;
+  private volatile long builtStage;
 
   private volatile Row.Type idType = Row.Type.UINT64;
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
@@ -272,15 +272,16 @@ public final class GraphTable implements KernelInput, KeyRanges {
       IntPredicate kept = each -> handover.nextOwners()[each] == handover.worker();
       BitSet dropped = builder().droppedKeeping(kept);
       // Files may take longer to write than this worker has left, so rows will do then.
- boolean urgent = handover.isLeaving(handover.worker());
-      writeFiles(
-          each -> dropped.get(each) && !(urgent && holdsResultOf(each)), threads);
+      boolean urgent = handover.isLeaving(handover.worker());
+      writeFiles(each -> dropped.get(each) && !(urgent && holdsResultOf(each)), threads);
     } else if (handover.isSpare()) {
       adoption.await(() -> drafting || settled, threads);
     }
     adoption.fetch(handover, usedByRounds, threads);
     int[] adopted = handover.adopted();
-    if (handover.isSpare() && builder != null && handover.placement().partitionsOf(handover.worker()).length == 0) {
+    if (handover.isSpare()
+        && builder != null
+        && handover.placement().partitionsOf(handover.worker()).length == 0) {
       warmUp(adopted, threads);
     }
     if (!Arrays.stream(adopted).allMatch(this::holdsResultOf)) {
@@ -422,7 +423,9 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private void warmUp(int[] spares, TaskThreads threads) throws IOException {
     List<StoredRows> rows = new ArrayList<>();
     for (int each : spares) {
-      runner.result(builtStage, each).ifPresent(result -> rows.add(new StoredRows(each, result, input.weighted())));
+      runner
+          .result(builtStage, each)
+          .ifPresent(result -> rows.add(new StoredRows(each, result, input.weighted())));
     }
     GraphBuilder scratch = newBuilder(local().partitioning(), local().budget().heapBytes());
     try {
@@ -469,7 +472,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
     }
     adoption.byPartition.add(built);
     builtStage = built;
- drafting = true;
+    drafting = true;
     builder().draft(added, hasWeights, threads);
   }
 

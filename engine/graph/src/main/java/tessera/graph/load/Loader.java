@@ -388,8 +388,7 @@ final class Loader {
       held = run(new Command.ReplyToKeys());
     }
     // A worker that gets notice has no time to write files, so it hands over the rows.
-    if (!keepsRows(input)
-        && (steps.store().isPresent() || held.shortOfDisk())) {
+    if (!keepsRows(input) && (steps.store().isPresent() || held.shortOfDisk())) {
       stages.drop(built(layout.partitioning));
     }
     if (storeFiles(files) || held.shortOfDisk()) {

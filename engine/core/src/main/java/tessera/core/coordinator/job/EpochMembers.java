@@ -39,7 +39,7 @@ final class EpochMembers {
 
   private Map<Member, Double> computeTimes = Map.of();
   private boolean tight;
- private boolean keptSpares;
+  private boolean keptSpares;
 
   /** The owners that a move aims at. It may take two epochs, if newcomers must first join. */
   private Optional<JobMetadata.Owners> aim = Optional.empty();
@@ -114,8 +114,9 @@ final class EpochMembers {
         executors
             .acquire(usable, health.choose(usable, least()))
             .filter(some -> room.mayFit(health.choose(some, least()), clock.now()));
-    List<Member> planned = aim.filter(_ -> moving && aimIsDue).map(JobMetadata.Owners::members).orElse(List.of());
-ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
+    List<Member> planned =
+        aim.filter(_ -> moving && aimIsDue).map(JobMetadata.Owners::members).orElse(List.of());
+    ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
     return ready.isPresent();
   }
 
@@ -125,7 +126,8 @@ ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
         ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
     // After a fault, those that have fetched a lost worker's partitions should still get them.
     boolean adopts = moving && aimIsDue;
-    JobMetadata.Owners owners = moving ? ownersAmong(members, adopts, aim.isEmpty()) : ownersAfterFault(members);
+    JobMetadata.Owners owners =
+        moving ? ownersAmong(members, adopts, aim.isEmpty()) : ownersAfterFault(members);
     aim = aim.filter(each -> moving && !aimIsDue && members.containsAll(each.members()));
     aimIsDue = false;
     room.had(members, members.size());
@@ -156,13 +158,17 @@ ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
    * would otherwise take it several times as long as others need for theirs.
    */
   private JobMetadata.Owners ownersAfterFault(List<Member> members) {
-    Set<Member> before = Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(members));
+    Set<Member> before =
+        Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(members));
     List<Member> warm = members.stream().filter(before::contains).toList();
     if (!keptSpares || !health.canMakeDoWith(warm, members)) {
       return ownersAmong(members);
     }
     JobMetadata.Owners owners = ownersAmong(warm);
-    return new JobMetadata.Owners(members, Assignment.survivingOwners(owners, members), Math.max(owners.mostWorkers(), members.size()));
+    return new JobMetadata.Owners(
+        members,
+        Assignment.survivingOwners(owners, members),
+        Math.max(owners.mostWorkers(), members.size()));
   }
 
   /** Who would own what, if only these workers were left. */
@@ -191,7 +197,7 @@ ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
   /** Partitions that lose their owner go to the members that were quick in the last epoch. */
   void epochEnded(Epoch epoch) {
     computeTimes = epoch.rebalancing.balancer.relativeTimes();
- keptSpares = epoch.rebalancing.hasKeptSpares();
+    keptSpares = epoch.rebalancing.hasKeptSpares();
   }
 
   /** The job has got further on these members. */

@@ -75,7 +75,7 @@ final class Rebalancing {
 
   private boolean restored;
   private boolean lacksSpares;
- private boolean keptSpares;
+  private boolean keptSpares;
 
   /** How long the set-up has taken, less its waiting for slow members. */
   private double setUpTicks;
@@ -146,7 +146,7 @@ final class Rebalancing {
         && preparation == null
         && !barrier.isPreparing()) {
       lacksSpares = false;
- keptSpares = true;
+      keptSpares = true;
       barrier.prepare(
           new EpochMessage.Prepare(
               Assignment.understudies(metadata.owners.get().orElseThrow()),
@@ -156,10 +156,10 @@ final class Rebalancing {
   }
 
   boolean hasKeptSpares() {
- return keptSpares;
- }
+    return keptSpares;
+  }
 
- /** A round or a pass begins. */
+  /** A round or a pass begins. */
   void beginning(boolean pass) {
     roundTick = now;
     inPass = pass;
@@ -245,12 +245,15 @@ final class Rebalancing {
 
   /**
    * The move that was waiting for a checkpoint, if it has that now. A program that may be about to
-   * return would reload for nothing, so only a leaving worker does not wait to see, or just for a second after the output.
+   * return would reload for nothing, so only a leaving worker does not wait to see, or just for a
+   * second after the output.
    */
   Optional<Epoch.Outcome> moveIfSaved(boolean goesOn) {
     return move != null
             && checkpoints.isAllSaved()
-            && (goesOn || (members.stream().anyMatch(ledger::isLeaving) && (!inPass || idleTicks >= Ticks.PER_SECOND)))
+            && (goesOn
+                || (members.stream().anyMatch(ledger::isLeaving)
+                    && (!inPass || idleTicks >= Ticks.PER_SECOND)))
         ? Optional.of(new Epoch.Move(move.cause))
         : Optional.empty();
   }
