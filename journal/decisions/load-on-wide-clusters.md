@@ -6,7 +6,7 @@ Date: 2027-01-08. Status: standing.
 The machines' own counters showed why. In an earlier run, numbering rows sent only 56 MB a worker, yet took 43 s, and 22 processor seconds of the mean worker, most of them outside its tasks.
 Each of 16 tasks asked each of 143 workers, over two hops, so a message cost about 1.5 ms. Building partitions fetched 60 MiB in 82,000 blocks and 2,257 answers.
 
-None of these changes has been timed alone on real machines.
+Together with changes to the merge of names, those below took that load to 96 s, and that of `rmat` from 39 and 22 s to 19 and 10. None has been timed alone on real machines.
 
 | Change | Evidence | Not chosen |
 |---|---|---|
@@ -64,3 +64,4 @@ In the first of those, the death of the numbers' worker fell in the exchange of 
 - With `--store`, a death before the files of the partitions are uploaded reads the dead worker's splits again. Storing the numbered rows too would, by estimate, cost a job as much as it saves.
 - A task that still has to fetch is lost with its epoch.
 - The rows of a sorted input are kept although only their own worker could use most of them. Their pages could hold the layout's temporary file.
+- With 17.5B links on 16 machines, tasks waited 32 to 44% of their time for answers read from cold disks. The answering threads were at most 40% busy, so we added none. Trimming a block reads it apart from its neighbours; trimming less would save reads and cost bytes, and has not been measured.

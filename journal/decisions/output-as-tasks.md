@@ -20,6 +20,9 @@ Comparing lines stays, for kernels that change tables and for passes that begin 
 
 *A wrong guess:* that the last round could be saved when the pass is ordered. A program may compute for long before that, so it is saved at the expected last round too.
 
+*Another:* that a receipt costs nothing. On 144 machines they took an output of small parts on HDFS from 7.6 and 4.9 s to 12.5 and 10.0.
+So on a remote store only large or slow tasks get one. That has not been timed. A receipt that is only a name would be cheaper, but has no room for aggregates.
+
 **Measured.** 100M `sites` links as URLs on six one-thread workers, with a silent death at 40% of the output; one run, with the same bits.
 No round was repeated, 41 of 48 parts were kept, and the second pass took 0.8 s against 3.4 for a whole one.
 

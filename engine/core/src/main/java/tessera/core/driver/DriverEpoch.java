@@ -117,6 +117,7 @@ public final class DriverEpoch {
   private boolean iterating;
 
   private final List<CompletableFuture<Boolean>> besideLoad = new ArrayList<>();
+  private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
   private boolean resumesLoad;
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false, 0);
@@ -224,6 +225,7 @@ public final class DriverEpoch {
               ? saving.withCountsOfParsing(index, table.load(stepsOf(index), Optional.empty()))
               : table.load(stepsOf(index), start.inputs.map(all -> all.loaded().get(index))));
     }
+    nextStep.complete(true);
     besideLoad.forEach(leader.scope::await);
     return new DriverMessage.Loaded(inputs, new Origin(Outline.of(job), plan.pathsByName()), saved);
   }
@@ -408,9 +410,12 @@ public final class DriverEpoch {
       public void beside(Steps.Check work) {
         CompletableFuture<Boolean> done = new CompletableFuture<>();
         besideLoad.add(done);
+        CompletableFuture<Boolean> start = nextStep;
         leader.scope.start(
             "check",
             () -> {
+              // A controller may have one core, which the plan of the first tasks needs first.
+              leader.scope.await(start);
               work.run();
               done.complete(true);
             });
@@ -464,6 +469,8 @@ public final class DriverEpoch {
 
       @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
+        nextStep.complete(true);
+        nextStep = new CompletableFuture<>();
         return leader.run(new Step(place, kind, input, common, sendAhead(own))).report();
       }
     };

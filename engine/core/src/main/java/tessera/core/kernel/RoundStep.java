@@ -213,8 +213,9 @@ final class RoundStep implements Step {
       files.commitInBackground(
           parts -> {
             committedParts.putAll(parts);
-            forReceipt.ifPresent(
-                aggregates -> receipts.orElseThrow().write(index, aggregates, parts));
+            forReceipt
+                .filter(_ -> files.areWorthAReceipt())
+                .ifPresent(aggregates -> receipts.orElseThrow().write(index, aggregates, parts));
           },
           thrown -> failure(run, files, thrown));
       if (!command.numbered()) {

@@ -60,6 +60,7 @@ final class FakeWorkers {
   int longestAnswer;
   long answeredBytes;
 
+  String partPrefix = "part-";
   String partSuffix = ".txt";
   int writingRound;
   boolean numbered = true;
@@ -148,7 +149,7 @@ final class FakeWorkers {
             kernelIndex,
             new byte[0],
             Map.of(),
-            "part-",
+            partPrefix,
             partSuffix,
             writingRound);
     List<RoundCommand.Call> own =

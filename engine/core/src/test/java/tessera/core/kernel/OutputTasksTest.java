@@ -52,6 +52,24 @@ class OutputTasksTest {
   }
 
   @Test
+  void onARemoteStoreOnlyLargeOrSlowTasksGetReceipts() {
+    workers.partPrefix = "hdfs://host/part-";
+    passInNewEpoch(
+        "-a",
+        7,
+        partition -> {
+          if (partition.index() == 1) {
+            partition.of(job.output).add("x".repeat(8 << 20)).endLine();
+          } else if (partition.index() == 2) {
+            workers.files.nanos += 5 * SECOND;
+          }
+        });
+    passInNewEpoch("-b", 7, _ -> {});
+
+    assertThat(ran).hasSize(FakeWorkers.PARTITIONS - 2).doesNotContain(1, 2);
+  }
+
+  @Test
   void partsOfAnotherCheckpointDoNotCount() {
     passInNewEpoch("-a", 7, _ -> {});
     RoundReport again = passInNewEpoch("-b", 8, _ -> {});

@@ -121,8 +121,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a task that leaves out one holder of its input",
               "core/stage/RunStep",
-              "blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));",
-              "tasks.pollLastEntry(); blocks.addAll(transfer().fetch(source.stage(), tasks, selection, temporaryFile()));",
+              "int local = blocks.size();",
+              "tasks.pollLastEntry(); int local = blocks.size();",
               "CrashesLeaveResultsIdentical",
               Simulation.FIRST_LOAD_SEED),
           new PlantedBug(

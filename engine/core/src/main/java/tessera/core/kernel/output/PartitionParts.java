@@ -27,6 +27,9 @@ public final class PartitionParts implements Closeable {
    */
   public record Committed(Optional<String> keptSuffix, int checksum) {}
 
+  private static final long LARGE_BYTES = 8 << 20;
+  private static final long LONG_NANOS = 5_000_000_000L;
+
   private final PartFactory parts;
   private final RoundCommand command;
   private final Optional<String> ownSuffix;
@@ -78,6 +81,15 @@ public final class PartitionParts implements Closeable {
 
   public boolean isEmpty() {
     return byNumber.isEmpty();
+  }
+
+  /**
+   * Once the files are written. A remote store takes as long over a receipt as over a small part.
+   */
+  public boolean areWorthAReceipt() {
+    return !command.partPrefix().contains(":/")
+        || timed.bytes >= LARGE_BYTES
+        || timed.ownNanos >= LONG_NANOS;
   }
 
   /** Makes the files durable, and then reports them by their numbers. */

@@ -36,7 +36,10 @@ public final class Stragglers {
     private final boolean last;
     private final long startNanos;
     private long storeNanos;
-    private long bytes;
+    long bytes;
+
+    /** What it took apart from the store, once it has finished. */
+    long ownNanos;
 
     /** {@code last} says that the kernel may not be run again. */
     public Run(KernelRun kernel, boolean last) {
@@ -56,7 +59,8 @@ public final class Stragglers {
     }
 
     void finished() {
-      add(this, kernel.thread().nowNanos() - startNanos);
+      ownNanos = kernel.thread().nowNanos() - startNanos - storeNanos;
+      add(this, ownNanos + storeNanos);
     }
   }
 
