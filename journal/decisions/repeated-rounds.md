@@ -26,4 +26,4 @@ These are mean milliseconds a round in each fifth of a run of `bench/tables/Ligh
 ## What is left
 
 - Every worker sends a vote to every other, through the relays above 128 workers. That has not been timed on a large cluster.
-- The bundled searches still loop in their programs.
+- Of the bundled jobs, only `kcore` uses it.

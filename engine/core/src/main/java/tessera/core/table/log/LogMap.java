@@ -14,7 +14,7 @@ import tessera.protocol.encoding.Bytes;
  * memory and old segments alike. Any number of threads may read while none writes.
  */
 final class LogMap {
-  private static final long SEED = 0x2545f4914f6cdd1dL;
+  private static final long SEED = 0x2545f4914f6cdd1fL;
 
   private static final int TOLERATED_GARBAGE_BYTES = 4 << 10;
 

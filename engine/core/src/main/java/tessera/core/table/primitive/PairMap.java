@@ -14,7 +14,7 @@ public final class PairMap implements UpdateMap {
   /** A key's shard is the low bits of its {@link #hash}. Entries leave by shard. */
   public static final int SHARDS = 64;
 
-  private static final long SEED = 0x2545f4914f6cdd25L;
+  private static final long SEED = 0x2545f4914f6cdd1dL;
   private static final int BATCH = Long.SIZE;
   private static final int MIN_LONGS = 16;
   private static final int LINE_LONGS = 8;
