@@ -18,6 +18,9 @@ public final class SharedRows {
   /** One key in so many is sampled. */
   private static final int SAMPLING = 32;
 
+  /** A smaller sample may miss repeats by chance, so in one any repeat counts. */
+  private static final int MIN_SAMPLE = 256;
+
   private static final int MAX_KEYS_PER_REPEAT = 3;
 
   private static final int BATCH = 128;
@@ -79,7 +82,7 @@ public final class SharedRows {
   }
 
   private boolean pays() {
-    return repeats * MAX_KEYS_PER_REPEAT > sampled;
+    return sampled < MIN_SAMPLE ? repeats > 0 : repeats * MAX_KEYS_PER_REPEAT > sampled;
   }
 
   /**

@@ -136,8 +136,8 @@ class StoredFormatsTest {
     if (table instanceof NumberTable numbers) {
       new EntryPacking(numbers.strideOf(kind), 0, Long.BYTES, 0, Long.BYTES).write(message);
       message.putInt(0).putInt(keys);
- // Rows are saved in the order of their arrival, and the released ones descend.
- for (long key = keys - 1L; key >= 0; key--) {
+      // Rows are saved in the order of their arrival, and the released ones descend.
+      for (long key = keys - 1L; key >= 0; key--) {
         message.putLong(key);
         for (int element = 0; updates && element < numbers.width(); element++) {
           message.putLong(values.applyAsLong(key));
