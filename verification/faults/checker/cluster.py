@@ -141,7 +141,9 @@ class Machine:
 class Cluster:
     """Isolated machines each have a network address and a disk of their own, which needs root."""
 
-    def __init__(self, package, directory, recorder, workers, isolated, controllers=5, rack_size=0):
+    def __init__(
+        self, package, directory, recorder, workers, isolated, controllers=5, rack_size=0, threads=1
+    ):
         self.commands = Commands(package, directory / "cluster")
         self.recorder = recorder
         self.tolerance = Tolerance(recorder)
@@ -158,7 +160,7 @@ class Cluster:
             self._machine("controller", i, "--id", i, "--dashboard", f"{dashboard_host}:{port}")
             for i, port in enumerate(self.dashboard_ports)
         ]
-        self.workers = [self._worker(i, rack_size) for i in range(workers)]
+        self.workers = [self._worker(i, rack_size, threads) for i in range(workers)]
         self.machines = self.controllers + self.workers
         self.leader = self.controllers[0]
         self._last_absent = []
@@ -221,9 +223,10 @@ class Cluster:
             self.tolerance.everyone_is_back(status)
         return self._last_absent
 
-    def _worker(self, number, rack_size):
+    def _worker(self, number, rack_size, threads):
         rack = ("--rack", f"rack-{number // rack_size}") if rack_size else ()
-        return self._machine("worker", number, "--name", f"worker-{number}", "--threads", 1, *rack)
+        options = ("--name", f"worker-{number}", "--threads", threads, *rack)
+        return self._machine("worker", number, *options)
 
     def _machine(self, role, number, *options):
         name = f"{role}-{number}"

@@ -7,6 +7,7 @@ from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
 from . import chains, copies, moves, saved_graphs, shared_tables, stores, voters
+from . import built, kept, odd_graphs, versions
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -22,6 +23,15 @@ NEEDS = {
     moves.moves_of_ranks: (),
     moves.moves_of_changes_and_centroids: (),
     moves.moves_of_cleaned_links: (),
+    kept.kept_urls_under_fire: (),
+    kept.kept_numbers_under_fire: (),
+    kept.kept_graph_races: (),
+    kept.kept_graph_in_a_store: (),
+    built.sundries_under_fire: (),
+    built.new_jobs_under_fire: (),
+    versions.versions_under_fire: (),
+    odd_graphs.odd_graphs_on_three_workers: (),
+    odd_graphs.odd_graphs_on_one_worker: (),
     chains.chains_on_disks: (),
     chains.chains_with_a_store: (),
     chains.chains_in_checkpoints: (),

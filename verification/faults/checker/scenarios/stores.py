@@ -25,9 +25,9 @@ SECONDS_OF_TEMPTATION = 35
 def store_in_files(setting):
     references = [undisturbed.ranks_with_tolerance(setting), undisturbed.ranks(setting, urls=True)]
     references += [undisturbed.centroids(setting), _ledger()]
-    with _with_failing_store(setting) as cluster:
+    with with_failing_store(setting) as cluster:
         files = setting.files()
-        _lose_workers(setting, cluster, files, references, partial(_away, files))
+        _lose_workers(setting, cluster, files, references, partial(away, files))
         _damage_the_store(setting, cluster, references[1])
 
 
@@ -45,7 +45,7 @@ def store_on_hdfs(setting):
             _lose_workers(setting, cluster, hdfs.files, references, contextlib.nullcontext)
 
 
-def _lose_workers(setting, cluster, files, references, away):
+def _lose_workers(setting, cluster, files, references, outage):
     """Each job loses most workers, then all with the leader, then all while its store is away."""
     draw, faults, claim = random.Random(setting.seed), Faults(cluster), cluster.recorder.claim
     for reference in references:
@@ -60,13 +60,13 @@ def _lose_workers(setting, cluster, files, references, away):
         with faults.kill(cluster.workers, draw, "empty"):
             hold(faults.kill([cluster.leader], draw), 0)
         _expect_rounds(cluster, job, "after all workers were erased")
-        with away():
+        with outage():
             _expect_rounds(cluster, job, "while the store is away")
             hold(faults.kill(cluster.workers, draw, "empty"), 0)
             time.sleep(8)
         for _ in range(8):
             time.sleep(0.1)
-            hold(away(), 0.9)
+            hold(outage(), 0.9)
         job.finish()
         rounds = [event["from_round"] for event in job.events.of("recovery")]
         kept = rounds and 0 not in rounds and "checkpoint_lost" not in job.events.seen
@@ -91,7 +91,7 @@ def _damage_the_store(setting, cluster, reference):
 
 def serving_from_a_store(setting):
     """A job whose input has been deleted loses every worker, with a current copy and an old one."""
-    with _with_failing_store(setting) as cluster:
+    with with_failing_store(setting) as cluster:
         cluster.expect_everyone()
         commands, claim, files = cluster.commands, cluster.recorder.claim, setting.files()
         draw, faults = random.Random(setting.seed), Faults(cluster)
@@ -106,7 +106,7 @@ def serving_from_a_store(setting):
         counters.expect_working("store", "after all workers were erased")
 
         _expect_in_store(cluster, "counters", "current")
-        with _away(files):
+        with away(files):
             counters.add()
             _take_disks_out(cluster, draw)
         cluster.expect_everyone()
@@ -121,7 +121,7 @@ def serving_from_a_store(setting):
 
         _expect_in_store(cluster, "counters", "current")
         copied = [commands.get(key, 10) for key in KEYS]
-        with _away(files):
+        with away(files):
             counters.add()
             refused = commands.run("resume", "counters", "--from-store", "--detach").returncode
             claim("no-silent-fallback", refused, "a job that has lost nothing does not go back")
@@ -149,7 +149,7 @@ def _counters_without_their_input(setting, cluster, draw):
 
 def tables_in_a_store(setting):
     """A version that was copied survives every worker. One that was not never gives way to it."""
-    with _with_failing_store(setting) as cluster:
+    with with_failing_store(setting) as cluster:
         cluster.expect_everyone()
         draw, faults, files = random.Random(setting.seed), Faults(cluster), setting.files()
         jar, api = cluster.commands.own_jar(setting.directory), cluster.commands.api()
@@ -176,7 +176,7 @@ def tables_in_a_store(setting):
         publishing = in_background(cluster.recorder, editions.publish)
         events = cluster.logs / "edition-3.events"
         wait_until(lambda: events.exists() and "loaded" in events.read_text(), 60, 0.002)
-        with _away(files):
+        with away(files):
             publishing.join()
             _take_disks_out(cluster, draw)
         read_for(SECONDS_OF_TEMPTATION)
@@ -207,14 +207,14 @@ def _ledger():
     return Ledger(600, 12, 100, 5000)
 
 
-def _with_failing_store(setting):
+def with_failing_store(setting):
     cluster = setting.cluster(workers=5, controllers=3)
     cluster.environment |= failing_store(setting)
     return cluster
 
 
 @contextlib.contextmanager
-def _away(files):
+def away(files):
     files.write("store.down", b"")
     yield
     os.remove(files.location("store.down"))
