@@ -37,6 +37,9 @@ Sorting was over half of a message's cost. On one core of a busy machine:
 
 Each packed run already has its columns' bounds, so the columns are joined into as few longs as those allow, and two ids sort as one. With a first pass straight from the spool, that halved the sorting in a Leiden job, from 10 to 5 processor seconds; that run also had one iteration fewer.
 
+The aims were 20 to 30 ns a message and 40 an edge, and both are missed. With random keys, a message takes 70 to 90 ns of a core on two workers of two threads, and 126 to 143 on four of four, idle time included. An edge takes 240 to 390.
+Sorting and storing each vertex's edges takes 2.0 of the 25 processor seconds of `components` on 40M links, of which 0.9 is the sort itself.
+
 ## What went wrong
 
 - The load adds an undirected graph's reverse edges itself, and the builder had added them too, so that they could be merged. Every edge was there twice.

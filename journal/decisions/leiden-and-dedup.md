@@ -37,8 +37,10 @@ Processor seconds for 40M `web` links, on four cores of a machine whose load ave
 What went wrong:
 
 - At a resolution of 0.3, a planted graph of 3,000 vertices came out 1.2% below igraph. We blamed the few large vertices that move at once, but a sequential run in random order with random refinement was 1.0% below too.
-  Letting a vertex leave for an empty community won back 0.4% there. Only the sequential finish can do that, and it now takes all levels of up to 2M edges. With `--sequential-edges 0` that graph is still 1.2% short.
+  Letting a vertex leave for an empty community won back 0.4% there. One thread now finishes all levels of up to 2M edges, and that graph is within 1%.
 - The margins were first kept in a table that merges by maximum, so no vertex was ever woken. The job was faster, all tests passed, and graphs with strong communities lost nothing. Preferential attachment lost 3.6%. The tests now have a graph without planted communities.
+- At 200M `web` links the top levels were too dense for one thread, with 3,250 communities and millions of edges. Many joined the same small community in one turn, were then worse off than alone, and hopped on for ever: 24 levels, 3,500 rounds and 128 s on 16 cores.
+  No smaller input had shown more than a trace of it. Now such a vertex may go back to its own id as a label, which took 11 levels, under 400 rounds and 95 s on four cores, for the same modularity.
 - `rmat` was up to 0.9% below igraph's mean, so a third iteration runs if the second added 0.5%.
 
 ## Deduplication
@@ -49,3 +51,13 @@ A document's number depends on which partition read it. A bucket is therefore or
 A bucket of n documents proposes under 2n + 28 pairs, so boilerplate cannot make the job quadratic.
 
 With `--memory 256m`, 2M documents and 810 MB of messages gave the same output as with ample memory, in about the same time.
+
+## What is left
+
+The aims were three times a plain loop's processor time, and twice the speed of the best peer on 16 cores. [The figures](../../docs/performance.md#communities-duplicates-cores-and-walks) were taken before vertices could go back to their own ids.
+
+- `dedup` is seven times as fast as Spark, and takes 3.1 times the loop's processor time at 10M documents, but ten times at 1M.
+- `leiden` misses both at 20M links. It is slower than NetworKit, and takes nine to eleven times the loop's processor time. On one worker, and without checkpoints, the same `web` graph took 59 s in place of 146, so the cost lies mostly in four compilers and in the fetches between workers. Labels copied to every worker, while they fit, are the next thing to try.
+- On `rmat` at 20M links it is 1.2% below NetworKit and 1% above the plain loop. igraph had not finished when it was stopped.
+- `kcore` is level with NetworKit. It is an example, and takes three barriers for each value of k, about 50 ms in all there.
+- Peak memory was not measured at ten times the size, and `kcore` and `walks` were stopped there before they had finished.

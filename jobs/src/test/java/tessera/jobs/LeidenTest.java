@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,6 +124,31 @@ class LeidenTest {
     assertThat(
             tester.file("links", "1 2 0\n").run(Leiden::new, "--input=links", "--weighted").lines())
         .containsExactly("1 1", "2 2");
+  }
+
+  @Test
+  void communitiesThatMergeAtOnceAndLoseByItPartAgain(JobTester tester) {
+    // Many heavy vertices gain by joining one of a few light ones, but not by being together.
+    Random random = new Random(1);
+    StringBuilder links = new StringBuilder();
+    for (int one = 0; one < 200; one++) {
+      links.append("%d %d %d\n".formatted(one, one, one < 10 ? 10 : 1000));
+      for (int other = 0; other < one; other++) {
+        links.append("%d %d %d\n".formatted(one, other, 1 + random.nextInt(3)));
+      }
+    }
+    tester.crashRuns(0).file("links", links.toString());
+    // Without that they hop from one community to the next, for 258 rounds.
+    assertThat(
+            tester
+                .run(
+                    Leiden::new,
+                    "--input=links",
+                    "--weighted",
+                    "--iterations=1",
+                    "--sequential-edges=0")
+                .rounds())
+        .isLessThan(100);
   }
 
   @Test

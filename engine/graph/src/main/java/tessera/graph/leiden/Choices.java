@@ -72,6 +72,10 @@ final class Choices {
     }
     staying[row] = objective.score(inside, rows.volumes[row], ofLabel - rows.volumes[row]);
     penalties[row] = inside - staying[row];
+    if (staying[row] < 0 && own != rows.ids[row]) {
+      // It is better off alone, which it usually is under its own id.
+      tally.add(rows.ids[row], 0);
+    }
     double rival = 0;
     for (int at = start; at < tally.size; at++) {
       if (tally.weights[at] > staying[row]) {

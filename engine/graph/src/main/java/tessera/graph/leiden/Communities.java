@@ -228,6 +228,9 @@ public final class Communities {
 
   private void weigh(Partition partition) {
     partition.clear(labels());
+    if (!graph.input().weighted()) {
+      return;
+    }
     ExactTotal total = new ExactTotal();
     partition
         .of(graph)
