@@ -141,7 +141,7 @@ class TableVersionsTest {
     List<Reply> replies = new ArrayList<>();
 
     client.ask(rollback(3), replies::add);
-    world.eventQueue().runFor(moment * moment * SECOND / 10_000);
+    world.eventQueue().runFor(SECOND * moment * moment / 10_000);
     restartLeader();
     await(() -> !replies.isEmpty());
 

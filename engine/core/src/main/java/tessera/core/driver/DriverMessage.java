@@ -207,13 +207,10 @@ public final class DriverMessage {
 
   public record TakeCalls() implements ToLeader {}
 
-  /**
-   * So many more parts of the load are done, or were found to be.
-   *
-   * @param endsRounds whether it is likely to write the result of an iteration
-   */
+  /** So many more parts of the load are done, or were found to be. */
   public record LoadProgressed(long parts) implements ToLeader {}
 
+  /** The pass {@code endsRounds} if it is likely to write the result of an iteration. */
   public record AboutToPass(boolean endsRounds) implements ToLeader {}
 
   /** See {@code Steps.onOwners}. */
