@@ -141,7 +141,7 @@ final class Level {
     for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
       if (ofTargets[edge] != to) {
         view.update(
-            rows.targets[edge], (long) rows.units[edge] * (ofTargets[edge] == from ? -2 : -1));
+            rows.targets[edge], ((long) rows.units[edge]) * (ofTargets[edge] == from ? -2 : -1));
       }
     }
   }
