@@ -51,6 +51,8 @@ So rows stay after the load unless there is a store. Files remain for stores, ke
 
 Repairing a checkpoint that the next round will replace looks wasteful. It stays, because lost copies are promised at once.
 
+**The ledger** was exact on real processes through 21 moves and 21 faults (`verification/faults/moves`, 400 rounds). Each of a move's four phases met a killed giver, a paused giver and a killed receiver.
+
 ## What is left
 
 - **A move still pauses for about four rounds.** On those 12 workers: 0.3 s for the checkpoint, 0.7 to begin the epoch, 1.5 for the layout and its keys, and 0.4 to restore, against rounds of 0.7 s. Keys could be exchanged ahead too.
