@@ -19,8 +19,9 @@ class Ambush(HttpJobs):
         self.strikes = strikes
         self._cluster, self._faults, self._draw = cluster, Faults(cluster), random.Random(seed)
         for worker in cluster.workers:
-            with self._faults.pause([worker]):
-                worker.keep_copy()
+            worker.pause()
+            worker.keep_copy()
+            worker.wake()
 
     def submit(self, *words, **members):
         self.await_saved(lambda each: each["survives_lost_disks"] >= 2, "survives two lost disks")
