@@ -131,7 +131,7 @@ public final class BuiltGraph {
   /**
    * Replaces the graph by what was added since it was last built. Tables on its {@link
    * Graph#vertices} or {@link Graph#ranges} start empty. To other tables and to aggregates this is
-   * a pass, and like a recovery it drops all {@link Derived} values.
+   * a pass, and like a recovery it drops all {@code Derived} values.
    */
   public void build(Controller controller) {
     controller.build(graph, replace);

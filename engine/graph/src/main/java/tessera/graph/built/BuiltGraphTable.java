@@ -25,7 +25,7 @@ import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 
 /**
- * A {@link BuiltGraph} in one process. Each build has a {@link GraphTable} of its own, and each of
+ * A {@code BuiltGraph} in one process. Each build has a {@link GraphTable} of its own, and each of
  * that table's commands begins with the build's number. A worker keeps the table that it was last
  * told of, so a survivor still has its layout unless a later build had begun.
  */
