@@ -56,3 +56,29 @@ The first and the last three gave the hash 40eb57bbc30f65bf, over 1,529,325,395 
 
 **The question.** With a new merge, partitions as laid-out files and the output as tasks, is the job faster than at 05501d78 at this size, and how near is it to 1.2 times under the schedule?
 That decides whether the target is worth a trial. The same cluster is needed, for the same reasons.
+
+**The answer.** It is 1.37 times as fast as 05501d78, and no nearer to 1.2: the schedule took 1.80 times as long. These are single runs on another, slower set of VMs.
+Both outputs of 905153cc had the hash above; that of 05501d78 was not read back.
+
+| Build | Faults | Whole job | Load | Its scan | Its merge | Round | Checkpoint | Output | Idle | Most disk, GB |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 05501d78 | None | **460** | 367 | | | 0.95 | 1.29 | 51 | 23% | 13.7 |
+| 905153cc | None | **335** | 262 | 129 | 69 | 0.91 | 1.75 | 39 | 28% | 14.1 |
+| 905153cc | The schedule, and `--store` | **602** | 427 | | | 1.70 | 2.84 | 88 | 35% | 19.8 |
+
+| Where the 267 s of the faults went | Seconds, about |
+|---|--:|
+| Reading lost splits again, after the scan had ended: 30, 29 and 36 s | 95 |
+| The rest of the load, with fewer workers, copies to the store, and 9 s of writing partitions for it | 70 |
+| A death in the output. 201 parts were kept, yet the second pass took 47 s, of which five workers took the last 39 | 59 |
+| Rounds beside the copies to the store, on 13 to 15 workers | 26 |
+| The move after two workers' notice | 16 |
+
+So the list above is replaced by this one:
+
+1. **Lost splits are read again at a quarter to a half of the first speed,** 8 to 19 s a task against 3.7, although the rig now spreads its files. We suspect the DataNodes, which hold one copy. The store had almost none of those results.
+2. **Why five workers were slow in the second pass** is not known. They may have been fetching the dead worker's names.
+3. **Copies to the store double a round.**
+4. The driver takes 8 to 10 s before the first task, and a checkpoint is still slower than at 05501d78.
+
+A single death is a sixteenth of this cluster and would be a 128th of the target's, so the ratio there should be lower.

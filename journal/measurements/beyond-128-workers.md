@@ -36,3 +36,18 @@ What the logs showed:
 - The driver listed 18,432 files again in every epoch, and a dozen light steps took 5 s together.
 
 **The second question,** after changes for each of those: is the load now faster than that of 05501d78 on such a cluster? It needs the same size, and both builds.
+
+**Yes for URLs, by 1.5 times.** These are single runs on another set of 144, with 32 files a worker in place of 128. Both builds gave the same bits, and the hash above.
+
+| Input | Build | Whole job | Load | Round | Checkpoint | Moves | Output | Idle | MB that a worker sent |
+|---|---|--:|--:|--:|--:|---|--:|--:|--:|
+| 500M `rmat` links, fresh | 05501d78 | 62.9 | 20.8 | 0.77 | 0.40 | 4 | 8.5 | | |
+| | 905153cc | 63.8 | 19.4 | 0.60 | 0.30 | 3, 2 | 12.5 | 56% | 153 |
+| The same, warm | 905153cc | 41.6 | 10.5 | 0.59 | 0.21 | 1 | 10.0 | 61% | 135 |
+| 9.6B `sites` links, as URLs | 05501d78 | 316 | 142 | 0.87 | 0.66 | 104 | 36 | 32% | 3,072 |
+| | 905153cc | **197** | **96** | 1.29 | 1.00 | 25 | 29 | 45% | 1,331 |
+
+Two thirds of the whole job's gain is in the move. The changes were not timed one by one here.
+
+Still slower than before: the small output, because of [receipts](../decisions/output-as-tasks.md), and the rounds on URLs. In those the mean worker computed as long and was idle for longer, which slow VMs may explain.
+The move of 25 s came at round 26, and read input again. Receipts and that move have been changed since, and not timed.
