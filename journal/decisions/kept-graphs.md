@@ -22,8 +22,14 @@ so starting from converged ranks took 11.3 s where starting from nothing took 6 
 
 *A wrong guess:* that merging the names was a large part of building again. Taking the stored dictionary for `--reverse` saved 1 s of 5.5, in one run each.
 
+**Measured.** The manual has the table. The aim was a PageRank into a column within 2 s of its rounds. Later jobs just meet it, and the first after an import misses it by up to 0.5 s.
+Of a later one's 1.9 s, loading takes 0.4, the column's three copies 0.7, and the command's own start most of the rest. Keeping the graph took 15 to 22 s of its import's 40, where writing a saved graph took under 4. So it pays from the third job on.
+
+Those runs were stopped at 200 s, over a minute into `import --graph` with three columns, and before they compared the bits. We do not know why that step took so long. At 100M links it took under 10 s, and the bits were the same.
+
 ## What is left
 
+- `import --graph` left 927 MB where the first import of the same 100M links left 644. We did not find out why.
 - Only PageRank's layout is stored. `components`, `bfs` and reversed jobs build theirs each time. The first such job could leave its own.
 - An import passes all that it keeps through a temporary file, and one thread on each worker then writes the copies.
 - A job that uses only vertices reads the edges too.

@@ -3,13 +3,14 @@ package tessera.graph.kept;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Column;
@@ -29,10 +30,13 @@ import tessera.protocol.rows.TypedLines;
  * has returned.
  */
 final class ColumnKeeper implements Keeper {
-  private static final Column.Type[] BY_ROW_TYPE =
-      Stream.of(Row.Type.values())
-          .map(type -> Column.Type.valueOf(type.name()))
-          .toArray(Column.Type[]::new);
+  private static final Map<Row.Type, Column.Type> BY_ROW_TYPE = new EnumMap<>(Row.Type.class);
+
+  static {
+    for (Row.Type type : Row.Type.values()) {
+      BY_ROW_TYPE.put(type, Column.Type.valueOf(type.name()));
+    }
+  }
 
   /** What one partition has written. Its first line settles the types. */
   private static final class Written {
@@ -118,7 +122,7 @@ final class ColumnKeeper implements Keeper {
 
     @Override
     public void addNumber(Row.Type type, long bits) {
-      addField(BY_ROW_TYPE[type.ordinal()], bits);
+      addField(Objects.requireNonNull(BY_ROW_TYPE.get(type)), bits);
       if (others != null) {
         others.addNumber(type, bits);
       }

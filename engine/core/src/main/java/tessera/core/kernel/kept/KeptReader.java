@@ -1,11 +1,10 @@
 package tessera.core.kernel.kept;
 
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.io.InputStream;
-import java.io.SequenceInputStream;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -67,21 +66,24 @@ public final class KeptReader {
   /** Opens each stream only once the one before it has been read to its end, and more is wanted. */
   public static InputStream oneAfterAnother(List<Supplier<InputStream>> streams) {
     Iterator<Supplier<InputStream>> unread = streams.iterator();
-    return new SequenceInputStream(
-        new Enumeration<InputStream>() {
-          @Override
-          public boolean hasMoreElements() {
-            return unread.hasNext();
-          }
+    return new InputStream() {
+      private InputStream open = nullInputStream();
 
-          @Override
-          public InputStream nextElement() {
-            return unread.next().get();
-          }
-        }) {
-      /** They hold nothing, and closing them would open those that are left. */
       @Override
-      public void close() {}
+      public int read() throws IOException {
+        byte[] one = new byte[1];
+        return read(one, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(one[0]);
+      }
+
+      @Override
+      public int read(byte[] into, int offset, int most) throws IOException {
+        int count = open.read(into, offset, most);
+        while (count < 0 && most > 0 && unread.hasNext()) {
+          open = unread.next().get();
+          count = open.read(into, offset, most);
+        }
+        return most == 0 ? 0 : count;
+      }
     };
   }
 
