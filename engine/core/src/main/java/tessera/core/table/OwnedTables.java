@@ -98,6 +98,7 @@ public final class OwnedTables {
   private NumberTable hold(Table table, RowFormat<?> format) {
     Merger merger = format.merger();
     int width = format.width();
+    long heapShare = OwnedTable.heapShare(placement, worker);
     IntFunction<NumberPartition> make =
         partition -> {
           if (table.keys() instanceof Keys.Dense(Input<?> input)) {
@@ -112,9 +113,7 @@ public final class OwnedTables {
               table.index(),
               partition,
               _ -> true,
-              () ->
-                  new HashedPartition(
-                      merger, width, table.lifetime(), OwnedTable.heapShare(placement, worker)));
+              () -> new HashedPartition(merger, width, table.lifetime(), heapShare));
         };
     return new NumberTable(table, format, partitionerOf(table.keys()), placement, worker, make);
   }
