@@ -4,10 +4,12 @@ This page is written by journal/make-index.
 
 ## Decisions
 
+- [A night from Python: sets of seeds, frames and anchor text](decisions/a-night-from-python.md)
 - [The shape of the API](decisions/api.md)
 - [What `--attach` may call a success](decisions/attach.md)
 - [Backups](decisions/backups.md)
 - [Updates and fetches in batches](decisions/batched-tables.md)
+- [Messages and built graphs](decisions/built-graphs.md)
 - [Changes in place of totals](decisions/changes-in-place-of-totals.md)
 - [Giving a checkpoint the processor first](decisions/checkpoint-first.md)
 - [A checkpoint beside its floor](decisions/checkpoint-timeline.md)
@@ -16,6 +18,7 @@ This page is written by journal/make-index.
 - [Components and paths on deep graphs](decisions/components-and-paths.md)
 - [Copies follow recorded membership](decisions/copies-follow-membership.md)
 - [What the core had twice](decisions/core-duplicates.md)
+- [What one lost worker costs](decisions/cost-of-a-loss.md)
 - [A generated crawl with very large sites](decisions/crawl-generator.md)
 - [Credentials: an authority, roles and revocation](decisions/credentials.md)
 - [Seeing what happens, without paying for it](decisions/dashboard.md)
@@ -42,15 +45,19 @@ This page is written by journal/make-index.
 - [Jars are kept by content on the controllers' disks](decisions/jars.md)
 - [Typed faults, and one function for a job's fate](decisions/job-fate.md)
 - [Judging machines by the harm that they do](decisions/judging-machines.md)
+- [Kept graphs](decisions/kept-graphs.md)
 - [K-means that is fast, and gives the same bits everywhere](decisions/kmeans-arithmetic.md)
 - [K-means with its model in tables, and a filter in 16 bits](decisions/kmeans-at-large-k.md)
 - [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
 - [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
+- [Leiden and deduplication, with the same result on any cluster](decisions/leiden-and-dedup.md)
 - [Rounds that do little](decisions/light-rounds.md)
 - [Cleaning links, and reading lake tables, within the load](decisions/link-rules-and-lake-tables.md)
 - [The load as tasks](decisions/load-as-tasks.md)
 - [The memory of a graph's load, and of the job after it](decisions/load-memory.md)
+- [The load on wide clusters, and what is left of its cost](decisions/load-on-wide-clusters.md)
 - [Deciding who is dead, and what follows](decisions/membership.md)
+- [The merge of names on large clusters](decisions/merge-at-scale.md)
 - [Merging objects: a hash table, larger bins, and a merge for counts](decisions/merging-objects.md)
 - [Other threads, large values and changed inputs](decisions/misuse-and-limits.md)
 - [Moves: kept tables, fetching ahead, and balance](decisions/moves.md)
@@ -74,8 +81,10 @@ This page is written by journal/make-index.
 - [Recovering after a power loss on a starved machine](decisions/recovery-after-power-loss.md)
 - [Relays: combining, and when to use them](decisions/relays.md)
 - [Releasing, and documents for outsiders](decisions/release.md)
+- [Rounds that workers repeat by themselves](decisions/repeated-rounds.md)
 - [Heaps are reserved, and not lent](decisions/reserved-heaps.md)
 - [Rows, filters and groups in the edge readers](decisions/rows-and-filters.md)
+- [Rows, and a partition's own data](decisions/rows-and-own-data.md)
 - [Saved graphs, and changes](decisions/saved-graphs.md)
 - [A serving job saves its parsed input](decisions/saved-input.md)
 - [A restored job keeps the saved order of its fields](decisions/schemas.md)
@@ -104,6 +113,7 @@ This page is written by journal/make-index.
 - [Three jobs on plain tables](decisions/three-table-jobs.md)
 - [Totals as differences, measured again](decisions/totals-as-differences.md)
 - [Checkpoints that named a file with two copies](decisions/under-replicated-files.md)
+- [Menus, the sort of names and Parquet: URLs against their floors](decisions/urls-against-their-floors.md)
 - [Standard terms, and modules that say what they do](decisions/vocabulary-and-layout.md)
 - [Running on YARN](decisions/yarn.md)
 
@@ -114,6 +124,7 @@ This page is written by journal/make-index.
 - [The baseline](measurements/baseline.md)
 - [Tasks, shortcuts and moves on 144 real machines](measurements/beyond-128-workers.md)
 - [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
+- [Clusters of 100 to 1,000 machines, before the first release](measurements/clusters-before-the-first-release.md)
 - [Rereading the whole tree](measurements/code-review.md)
 - [What the fixes since 13fc7636 cost](measurements/cost-of-the-fixes.md)
 - [A newcomer's try](measurements/first-use.md)

@@ -63,9 +63,11 @@ final class Marks {
   }
 
   long bytes() {
-    return marks.stream()
-        .flatMap(mark -> mark.undo.stream())
-        .mapToLong(undo -> undo.log.bytes())
-        .sum();
+    // No stream, since each report of progress asks this of every partition of every table.
+    long bytes = 0;
+    for (Mark mark : marks) {
+      bytes += mark.undo.isPresent() ? mark.undo.get().log.bytes() : 0;
+    }
+    return bytes;
   }
 }

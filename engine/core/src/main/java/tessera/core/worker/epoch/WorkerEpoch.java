@@ -167,6 +167,7 @@ public final class WorkerEpoch {
   }
 
   public Message.JobProgress progress() {
+    Map<String, Long> mutable = tables.mutableBytes();
     return new Message.JobProgress(
         context.plan().job(),
         epoch,
@@ -174,8 +175,8 @@ public final class WorkerEpoch {
         activity.get(),
         List.copyOf(timings),
         health.latest(),
-        tables.bytes(),
-        tables.mutableBytes().values().stream().mapToLong(Long::longValue).sum(),
+        tables.withBytesOfInputs(mutable),
+        mutable.values().stream().mapToLong(Long::longValue).sum(),
         hotKeys,
         context.streams().unreachable(),
         checkpoints.problem(),
@@ -512,8 +513,8 @@ public final class WorkerEpoch {
     }
 
     /** The bytes that each table holds here, roughly, by name. */
-    Map<String, Long> bytes() {
-      Map<String, Long> bytes = new TreeMap<>(mutableBytes());
+    Map<String, Long> withBytesOfInputs(Map<String, Long> mutable) {
+      Map<String, Long> bytes = new TreeMap<>(mutable);
       inputs().forEach(input -> bytes.merge(input.name(), input.bytes(), Long::sum));
       return bytes;
     }
