@@ -132,6 +132,7 @@ This page is written by journal/make-index.
 - [The main job on 100 machines](measurements/hundred-machines.md)
 - [The load of tasks on 16 cores](measurements/load-of-tasks-on-16-cores.md)
 - [The main job after the move to files](measurements/main-job-on-vms.md)
+- [PageRank on one machine, before the first release](measurements/one-machine-before-the-first-release.md)
 - [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
 - [The first measurements on one machine](measurements/performance-first-results.md)
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
