@@ -3,7 +3,8 @@ package tessera.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.lang.reflect.Method;
+import java.io.InputStream;
+import java.lang.classfile.ClassFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,11 +29,20 @@ class CompilerDirectivesTest {
     assertThat(methods).isNotEmpty();
     for (String method : methods) {
       String[] parts = method.split("\\.", 2);
-      Class<?> type = Class.forName(parts[0].replace('/', '.'), false, getClass().getClassLoader());
-      assertThat(type.getDeclaredMethods())
-          .extracting(Method::getName)
+      // A star after a class takes in its nested classes.
+      assertThat(methodsOf(parts[0].replaceFirst("\\*$", "")))
           .as(method)
           .anyMatch(name -> name.matches(parts[1].replace("*", ".*")));
+    }
+  }
+
+  /** From the class's file, since loading it may need the optional libraries. */
+  private static List<String> methodsOf(String type) throws IOException {
+    try (InputStream file = ClassLoader.getSystemResourceAsStream(type + ".class")) {
+      assertThat(file).as(type).isNotNull();
+      return ClassFile.of().parse(file.readAllBytes()).methods().stream()
+          .map(method -> method.methodName().stringValue())
+          .toList();
     }
   }
 
