@@ -53,6 +53,17 @@ Repairing a checkpoint that the next round will replace looks wasteful. It stays
 
 **The ledger** was exact on real processes through 21 moves and 21 faults (`verification/faults/moves`, 400 rounds). Each of a move's four phases met a killed giver, a paused giver and a killed receiver.
 
+## On 16 cores
+
+[Single runs of ad41a4ec](../measurements/e82d75b0-on-16-cores.md#churn) all gave the same bits. The last column shows that T was slow, so every ratio is too low by a tenth or more.
+
+| | A kill every T/4 | The same, with notice | A quarter at once | One worker at half speed |
+|---|--:|--:|--:|--:|
+| 1,700M numbers, T = 48.2 s | 2.36 | 1.66 | 1.21 | 0.90 |
+| 700M URLs, T = 53.4 s | 1.60 | 1.02 | 1.10 | 0.94 |
+
+On numbers, six notices still led to three recoveries. A kill every T/10 was not measured there.
+
 ## What is left
 
 - **A move still pauses for about four rounds.** On those 12 workers: 0.3 s for the checkpoint, 0.7 to begin the epoch, 1.5 for the layout and its keys, and 0.4 to restore, against rounds of 0.7 s. Keys could be exchanged ahead too.

@@ -31,6 +31,7 @@ Together with changes to the merge of names, those below took that load to 96 s,
 | Output | 1.5, 1.4, 1.3 | 0.5, 0.5, 0.5 |
 
 That is **1.06 times by medians, where 1.3 was wanted**. [An earlier build](../measurements/6d8d5455-on-16-cores.md) had 1.19 on another such machine, where both builds' runs differed as much.
+[e82d75b0](../measurements/e82d75b0-on-16-cores.md) had 1.07: 12.6, 13.9 and 13.7 s against 15.0, 12.5 and 14.6, which is within the old build's range.
 One profile of 250M links, on two workers of two threads, shows no large remaining item:
 
 | | Share of the executors' processor time |

@@ -8,16 +8,16 @@ After [the first work on their speed](speed-of-urls.md), 500M links of URLs on 1
 
 ## The result
 
-**Both aims are still missed.** 65d2cad2 ran in turn with 05501d78, with [the same commands](../measurements/load-of-tasks-on-16-cores.md), on an EPYC without AVX-512. The outputs were not compared in this run.
+**Both aims are still missed.** e82d75b0 [ran in turn with 05501d78](../measurements/e82d75b0-on-16-cores.md) on 16 cores of an EPYC without AVX-512. The digests agreed.
 
-| Seconds for the whole process | 05501d78 | 65d2cad2 | Its load | Its rounds | Its output |
-|---|---|---|---|---|---|
-| `sites` | About 35 and 34 | 20.0, 21.2, 21.1 | 14.1, 15.1, 14.8 | 2.4, 2.7, 2.8 | 2.2, 2.2, 2.1 |
-| `crawl` | About 43 | 32.5 | 21.0 | 8.3 | 2.0 |
+| Seconds for the whole process | 05501d78 | e82d75b0 | Its load | Times as fast, by medians |
+|---|---|---|---|--:|
+| `sites` | 35.3, 32.1, 36.0 | 20.9, 20.6, 21.4 | 15.0, 14.7, 15.3 | 1.69 |
+| `crawl` | 41.0, 42.1, 43.3 | 28.6, 33.5, 31.3 | 18.8, 22.4, 21.0 | 1.35 |
 
-A slip in the script lost the old build's own times. Those above are estimated from the times of whole turns: 37.1 and 34.4 s for `sites` with a report on a profile, and 77.0 for both inputs.
+So `crawl` shows no gain from this work. Earlier, 65d2cad2 took 20.0, 21.2 and 21.1 s on `sites`, and 32.5 on `crawl`.
 
-A few commits later, these gave the digests of 05501d78. They are single runs on four cores of an overloaded machine, where starting and compiling weigh more.
+A few commits after 65d2cad2, these gave the digests of 05501d78. They are single runs on four cores of an overloaded machine, where starting and compiling weigh more.
 
 | Seconds | `sites`, 100M links | The same shape in Parquet | `crawl`, 100M | 35M of `sites` with 140B | 17.5M of those, fully shuffled |
 |---|--:|--:|--:|--:|--:|
