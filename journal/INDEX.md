@@ -127,6 +127,7 @@ This page is written by journal/make-index.
 - [Clusters of 100 to 1,000 machines, before the first release](measurements/clusters-before-the-first-release.md)
 - [Rereading the whole tree](measurements/code-review.md)
 - [What the fixes since 13fc7636 cost](measurements/cost-of-the-fixes.md)
+- [PageRank, churn and kept graphs of e82d75b0 on 16 cores](measurements/e82d75b0-on-16-cores.md)
 - [A newcomer's try](measurements/first-use.md)
 - [The frontier under load](measurements/frontier-load.md)
 - [The main job on 100 machines](measurements/hundred-machines.md)

@@ -11,7 +11,11 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Other leads
 
-- An Iceberg table that is named by its directory is read at its highest version of metadata. Under a catalog, that could be a commit that failed or is in flight. Only the catalog knows, and none is asked.
+- Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
+- At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
+- The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
+- With 15 tables of 32,768 partitions, a checkpoint takes 11 to 19 s on a busy machine, against 8 to 9 at 11a52d1d. Each report of progress adds up the bytes of all partitions.
+- A URL as a seed of a kept graph of numbers is refused with the advice to add `--ids text`, which does not help.
 - With an untrained package on an overloaded machine, `slow-disk-cancels-slow-crawlers-call` failed once, and `job-that-fits-fails-for-a-neighbours-garbage` timed out. Each then held once with a trained one. The cause was not found.
 - With one of three workers cut off from the other two, nothing was saved for 35 s, where the manual implies about 23. That was one run on a busy machine.
 - A restore whose leader lacked the mount ran for 40 s despite `--timeout 15`. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
