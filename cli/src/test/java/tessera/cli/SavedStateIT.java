@@ -132,8 +132,7 @@ class SavedStateIT {
       checkVisits(cluster.client(), "reordered", 1000);
 
       cluster.start("resume", "unfinished", "--events=events").succeeds();
-      assertThat(Results.events(work.resolve("events"), "checkpoint_lost"))
-          .hasSize(archive.startsWith("0.1.0") ? 1 : 0);
+      assertThat(Results.events(work.resolve("events"), "checkpoint_lost")).hasSize(1);
       assertThat(Results.lines(FILES.resolve("unfinished")))
           .containsExactlyInAnyOrderElementsOf(lines(i -> 1000 * i + (i == 0 ? " 0" : " 6")));
 

@@ -10,6 +10,7 @@ import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
+import tessera.core.upgrade.Format8;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.VersionedFile;
@@ -96,7 +97,7 @@ public record BackupDirectory(FileStore files, String location) {
     try {
       Stored stored = Wire.decode(Stored.class, manifest.body());
       checkSizes(stored);
-      return manifest.format() == Term.FORMAT
+      return manifest.format() > Format8.NUMBER
           ? stored
           : new Stored(stored.id, stored.backup.converted());
     } catch (WireException e) {

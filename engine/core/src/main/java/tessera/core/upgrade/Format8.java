@@ -21,6 +21,8 @@ import tessera.protocol.Wire;
  * move them to their own, and change nothing that has no such fact inside it.
  */
 public final class Format8 {
+  public static final int NUMBER = 8;
+
   /** A backup did not say which versions its job had seen. No cluster has published so often. */
   public static final long LAST_TABLE_VERSION = 1_000_000_000;
 

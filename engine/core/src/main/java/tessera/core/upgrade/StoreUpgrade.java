@@ -11,9 +11,10 @@ import tessera.protocol.TableInfo;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Converts a metadata store of format 5 or 8, before a leader takes over what it holds. Each job
- * and table is one write, and the last write records that all is done. A leader that dies before
- * then has run no job, and the next one repeats every step. Runs on the event loop.
+ * Converts a metadata store of an earlier format, before a leader takes over what it holds. Each
+ * job and table is one write, and the last write records that all is done. A leader that dies
+ * before then has run no job, and the next one repeats every step. So no step changes what already
+ * has the present form. Runs on the event loop.
  */
 public final class StoreUpgrade {
   /** The identity of no output, so that a failed job is never resumed over one. */
@@ -67,9 +68,9 @@ public final class StoreUpgrade {
   }
 
   /**
-   * A batch job's checkpoint depends on how its input was parsed and cut, which changes between
-   * releases. The job keeps the versions of the tables that it reads. One that has recorded its
-   * publication needs neither input nor checkpoint, and goes on with its commit.
+   * A batch job's checkpoint depends on how its input was listed, parsed and cut, which changes
+   * between releases. The job keeps the versions of the tables that it reads. One that has recorded
+   * its publication needs neither input nor checkpoint, and goes on with its commit.
    */
   private static void startAgain(JobMetadata job, Term.Changes changes) {
     if (job.checkpoint.get().isPresent()
@@ -81,5 +82,8 @@ public final class StoreUpgrade {
     }
     Stream.of(job.owners, job.inputs, job.checkpoint).forEach(entry -> entry.clear(changes));
     job.historyPages.retain(List.of(), changes);
+    if (job.publication.get().isEmpty() && !job.listing.pages().isEmpty()) {
+      job.listing.erase(changes);
+    }
   }
 }
