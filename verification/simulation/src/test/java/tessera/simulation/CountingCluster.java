@@ -32,6 +32,10 @@ abstract class CountingCluster extends ServingCluster {
   }
 
   static JobSpec counting(int checkpointEvery) {
+    return counting(checkpointEvery, "");
+  }
+
+  static JobSpec counting(int checkpointEvery, String checkpoints) {
     List<String> options = List.of("--output", OUTPUT);
     return new JobSpec(
         "count",
@@ -42,7 +46,7 @@ abstract class CountingCluster extends ServingCluster {
         "/",
         WORKERS,
         checkpointEvery,
-        "",
+        checkpoints,
         PARTITIONS,
         0);
   }

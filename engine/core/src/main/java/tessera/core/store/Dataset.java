@@ -85,8 +85,8 @@ public final class Dataset {
   private boolean dropped;
   private Optional<Manifest> recorded = Optional.empty();
 
-  /** In the order of their writes. */
-  private final Deque<Manifest> recording = new ArrayDeque<>();
+  /** In the order of their writes. An empty one erases the manifest. */
+  private final Deque<Optional<Manifest>> recording = new ArrayDeque<>();
 
   private final Map<Object, Manifest> pinned = new LinkedHashMap<>();
   private OptionalLong writingFrom = OptionalLong.empty();
@@ -163,11 +163,6 @@ public final class Dataset {
   /** The metadata store no longer names the dataset. Only pinned files are still kept. */
   public void drop() {
     dropped = true;
-    erased();
-  }
-
-  /** The metadata store no longer has a manifest. */
-  public void erased() {
     recorded = Optional.empty();
     releaseUnneeded();
   }
@@ -179,7 +174,7 @@ public final class Dataset {
 
   /** The manifest that it will have once the writes under way are done. */
   public Optional<Manifest> latest() {
-    return recording.isEmpty() ? recorded : Optional.of(recording.getLast());
+    return recording.isEmpty() ? recorded : recording.getLast();
   }
 
   public boolean isRecording() {
@@ -200,14 +195,19 @@ public final class Dataset {
 
   /** The owner is writing this manifest to the metadata store. Its files must be durable. */
   public void record(Manifest manifest) {
-    recording.add(manifest);
+    recording.add(Optional.of(manifest));
     index = null;
+  }
+
+  /** The owner is erasing its manifest from the metadata store. */
+  public void recordErasure() {
+    recording.add(Optional.empty());
   }
 
   /** The oldest such write is durable. */
   public void committed() {
-    recorded = Optional.of(recording.remove());
-    storeCopy.ifPresent(each -> each.committed(recorded.orElseThrow()));
+    recorded = recording.remove();
+    storeCopy.ifPresent(each -> recorded.ifPresent(each::committed));
     releaseUnneeded();
   }
 
@@ -374,7 +374,10 @@ public final class Dataset {
     if (index == null) {
       index = new Index(new HashMap<>(), new HashMap<>());
       List<Manifest> kept =
-          Stream.of(recorded.stream(), recording.stream(), pinned.values().stream())
+          Stream.of(
+                  recorded.stream(),
+                  recording.stream().flatMap(Optional::stream),
+                  pinned.values().stream())
               .flatMap(manifests -> manifests)
               .toList();
       for (Manifest manifest : kept) {

@@ -109,8 +109,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "old checkpoint files removed before the new manifest is written",
               "core/store/Dataset",
-              "Stream.of(recorded.stream(), recording.stream(),",
-              "Stream.of(recording.isEmpty() ? recorded.stream() : recording.stream(),",
+              "Stream.of(recorded.stream(), recording.stream()",
+              "Stream.of(recorded.filter(_ -> recording.isEmpty()).stream(), recording.stream()",
               "SavedMeansDurable"),
           new PlantedBug(
               "a re-replication recorded after its first copy",

@@ -45,8 +45,8 @@ import tessera.protocol.Wire;
  * writes the unsafe part again.
  *
  * <p>Recording can outlast an epoch, because a write cannot be withdrawn. No epoch starts
- * meanwhile, so a recovery never restores one checkpoint while another replaces it. {@code
- * verification/faults/model/checkpoint.pml} checks these rules.
+ * meanwhile, so a recovery never restores one checkpoint while another replaces it, or while it is
+ * being erased. {@code verification/faults/model/checkpoint.pml} checks these rules.
  */
 public final class CheckpointState {
   private static final long MIN_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
@@ -107,10 +107,11 @@ public final class CheckpointState {
     endRestore();
   }
 
-  /** An epoch begins, which will restore the recorded checkpoint. */
-  public void beginRestore() {
+  /** An epoch begins. Returns the checkpoint that gives it its round, its history and its files. */
+  public Optional<Manifest> beginRestore() {
     restoring = dataset.recorded();
     unpinRestoring = dataset.pin(restoring.orElse(Manifest.EMPTY));
+    return restoring;
   }
 
   /** What that epoch is to restore. */

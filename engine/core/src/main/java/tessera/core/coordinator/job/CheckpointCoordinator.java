@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.coordinator.checkpoint.CallQueue;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
@@ -27,6 +28,7 @@ import tessera.core.store.SharedFiles;
 import tessera.core.store.StoreLayout;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
+import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 
@@ -115,11 +117,27 @@ final class CheckpointCoordinator implements Dataset.Owner {
     onRecorded = action;
   }
 
-  void epochBegan(Barrier barrier) {
+  /** Returns the checkpoint that the epoch starts from. */
+  Optional<Manifest> epochBegan(Barrier barrier) {
     var compaction = new ChainCompaction(barrier.plan, barrier.epoch, metadata.job().serves());
     participants = Optional.of(new Participants(barrier, compaction));
-    state.beginRestore();
-    history.resume(metadata.checkpoint.get());
+    Optional<Manifest> from = state.beginRestore();
+    history.resume(from);
+    return from;
+  }
+
+  /** Why the epoch must run no round: what it has restored is not the job's checkpoint. */
+  Optional<Failure> restoreMismatch() {
+    long restored = state.restoring().id();
+    return Stream.of(metadata.checkpoint.get(), dataset.latest())
+        .map(manifest -> manifest.orElse(Manifest.EMPTY).id())
+        .filter(recorded -> recorded != restored)
+        .findFirst()
+        .map(
+            recorded ->
+                "the job restored checkpoint %d, but its record names %d. That is a bug in Tessera; resume the job"
+                    .formatted(restored, recorded))
+        .map(message -> new Failure(Failure.Kind.ERROR, message, ""));
   }
 
   /** The history of the checkpoint that the epoch starts from, until it begins another. */
@@ -132,7 +150,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
    * that went with lost workers, and the bad ones that the restore met, are repaired meanwhile.
    */
   void restored(List<SegmentSearch.BadCopy> bad) {
-    Optional<Manifest> from = metadata.checkpoint.get();
+    // The same checkpoint, with its files where repairs have put them since.
+    Optional<Manifest> from = dataset.latest();
     hasRestored = true;
     savedNanos = now();
     state.resumed(from, now());

@@ -134,12 +134,11 @@ final class Epoch {
     for (int owner : plan.owners()) {
       partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
     }
-
-    round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
   }
 
   void start() {
-    checkpoints.epochBegan(barrier);
+    Optional<Manifest> from = checkpoints.epochBegan(barrier);
+    round = from.map(Manifest::round).orElse(0L);
     history = checkpoints.restoredHistory();
     unreplayed.addAll(history.entries());
     var start =
@@ -147,8 +146,8 @@ final class Epoch {
             metadata.inputs.get(),
             metadata.listing.pages(),
             metadata.listing.isDoubted(),
-            metadata.checkpoint.get().isPresent(),
-            metadata.hasSavedInput(),
+            from.isPresent(),
+            from.filter(Manifest::hasInput).isPresent(),
             history.size());
     send(new DriverMessage.RunEpoch(barrier.epoch, plan, start));
   }
@@ -209,6 +208,10 @@ final class Epoch {
           restore(EpochMessage.StepKind.RESTORE, planOf(chain -> !chain.isInput()));
       case DriverMessage.Restored(RestorePlan.Result result) -> {
         driverPlace = "the program";
+        Optional<Failure> mismatch = checkpoints.restoreMismatch();
+        if (mismatch.isPresent()) {
+          return Optional.of(new Failed(mismatch.get()));
+        }
         if (result.isWhole()) {
           rebalancing.restored();
           checkpoints.restored(result.bad());
@@ -440,11 +443,7 @@ final class Epoch {
   /** Whether the open step restores a checkpoint from shared storage. */
   boolean isReadingSharedCheckpoint() {
     return restoring
-        && metadata
-            .checkpoint
-            .get()
-            .filter(saved -> saved.files().stream().anyMatch(file -> file.holders().isEmpty()))
-            .isPresent();
+        && checkpoints.state.restoring().files().stream().anyMatch(Manifest.SavedFile::isShared);
   }
 
   /** Whether the job serves, and has answered every call. None of its code is running. */

@@ -182,7 +182,8 @@ final class Readiness {
     downtime.blame(message);
     Term.Changes changes = new Term.Changes();
     metadata.checkpoint.clear(changes);
-    metadata.term.write(metadata.events.flush(changes), dataset::erased);
+    dataset.recordErasure();
+    metadata.term.write(metadata.events.flush(changes), dataset::committed);
   }
 
   /** Makes the next wait for missing files a full one. */
