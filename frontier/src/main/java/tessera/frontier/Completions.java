@@ -51,6 +51,13 @@ record Completions(long[] marks, long forgottenUpTo) {
     return new Completions(Arrays.copyOf(all, kept), forgotten);
   }
 
+  /** The next completion trims them to their usual number. */
+  Completions plus(Completions other) {
+    return new Completions(
+        LongStream.concat(Arrays.stream(marks), Arrays.stream(other.marks)).distinct().toArray(),
+        Math.max(forgottenUpTo, other.forgottenUpTo));
+  }
+
   private static long mark(long date, int stamp) {
     return FrontierTables.key((int) ScheduledUrls.held(date), stamp);
   }

@@ -65,7 +65,9 @@ final class DeduplicationLog {
     long result = change.getAsLong();
     add(round, asked.token(), result);
     add(round, subject, 0);
-    if (asked.change() instanceof Change.Delete || asked.change() instanceof Change.DeleteCrawl) {
+    if (asked.change() instanceof Change.Delete
+        || asked.change() instanceof Change.DeleteAs
+        || asked.change() instanceof Change.DeleteCrawl) {
       afterDeletes = nextSerial;
     }
     return new Answer.Done(result);
@@ -96,6 +98,7 @@ final class DeduplicationLog {
           case Change.Block(var queue, _) -> "block " + name(queue);
           case Change.Limit(var queue, _) -> "limit " + name(queue);
           case Change.Delete(var queue) -> "delete " + name(queue);
+          case Change.DeleteAs(var spelt) -> "delete " + name(spelt.asHost());
           case Change.DeleteCrawl(var crawl) -> "crawl " + crawl;
           case Change.DefaultDelay _ -> "default";
           case Change.Activate _ -> "active";

@@ -1,12 +1,9 @@
 package tessera.frontier;
 
 import java.util.Optional;
-import java.util.function.Function;
-import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.Job;
 import tessera.api.Options;
-import tessera.api.Partition;
 import tessera.api.Program;
 import tessera.api.PublishedInput;
 import tessera.api.Tables;
@@ -26,12 +23,12 @@ public final class Frontier implements Job {
   public Program declare(Tables tables, Options options) {
     // Only the gateways use these options, but reading them here refuses bad ones at submit.
     Endpoint.from(options);
-    Function<Partition, RoundWrites> saved = FrontierTables.declare(tables);
+    FrontierTables saved = FrontierTables.declare(tables);
     Optional<PublishedInput> ranks = RankOrder.declare(tables, options);
     Derived<FrontierPartition> held =
         tables.derived(
             "partition",
-            partition -> new FrontierPartition(saved, new RankOrder(ranks), partition));
+            partition -> new FrontierPartition(saved.open(), new RankOrder(ranks), partition));
     tables.service(
         SERVICE,
         Envelope.CODEC,
@@ -39,6 +36,6 @@ public final class Frontier implements Job {
         Envelope::partition,
         Math::floorMod,
         (partition, envelopes) -> partition.get(held).handle(partition, envelopes));
-    return Controller::serveForever;
+    return new Conversion(tables, saved, held)::convertAndServe;
   }
 }

@@ -2,6 +2,7 @@ package tessera.frontier;
 
 import java.net.URL;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -9,6 +10,7 @@ import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.api.Codec;
 import tessera.api.Partition;
@@ -20,6 +22,7 @@ import tessera.frontier.protocol.Command.Completion;
 import tessera.frontier.protocol.Command.Lease;
 import tessera.frontier.protocol.Command.Wanted;
 import tessera.frontier.protocol.Envelope;
+import tessera.frontier.protocol.HostKeys;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
 
@@ -40,7 +43,7 @@ final class FrontierPartition {
   private final Function<Partition, RoundWrites> tables;
   private final long shareBytes;
   private final long settingsKey;
-  private final Queues queues;
+  final Queues queues;
   private final Leases leases;
   private final QueueScheduler queueScheduler;
   private final RankOrder order;
@@ -119,7 +122,8 @@ final class FrontierPartition {
       case Command.Search search -> QueueQueries.search(round, queues, search);
       case Command.ListUrls list -> listUrls(round, list);
       case Command.Find find -> ifRoom(() -> QueueQueries.find(round, queues, find));
-      case Command.Holds holds -> QueueQueries.holds(round, queues, holds);
+      case Command.AreFormer(List<QueueName> keys) ->
+          new Answer.Former(keys.stream().filter(round.isFormerKey()).toList());
       case Command.ListCrawls list -> ifRoom(() -> QueueQueries.crawls(queues, list, shareBytes));
       case Command.IsActive _ -> new Answer.Activity(settings.active());
     };
@@ -212,6 +216,9 @@ final class FrontierPartition {
       case Change.Delete(QueueName name) -> {
         return delete(round, queues.find(name).stream().toList());
       }
+      case Change.DeleteAs(QueueName spelt) -> {
+        return queues.find(spelt.asHost()).map(queue -> deleteAs(round, queue, spelt)).orElse(0L);
+      }
       case Change.DeleteCrawl(String crawl) -> {
         return delete(round, queues.select(crawl, Optional.empty()).toList());
       }
@@ -235,7 +242,7 @@ final class FrontierPartition {
   }
 
   /** Returns how many of their URLs were still to be fetched. */
-  private long delete(RoundWrites round, List<Queue> deleted) {
+  long delete(RoundWrites round, List<Queue> deleted) {
     for (Queue queue : deleted) {
       setLimit(round, queue, 0);
       queues.delete(queue);
@@ -245,6 +252,58 @@ final class FrontierPartition {
       leases.endDeleted(round);
     }
     return deleted.stream().mapToLong(Queue::open).sum();
+  }
+
+  private long deleteAs(RoundWrites round, Queue queue, QueueName spelt) {
+    return round.isFormerKey().test(spelt)
+        ? remove(round, queue, url -> HostKeys.spelling(url.text()).equals(spelt.key()), true)
+        : delete(round, List.of(queue));
+  }
+
+  /**
+   * Removes some of a queue's URLs, and returns how many of them were still to be fetched.
+   *
+   * @param queueToo whether the queue goes with its last URL
+   */
+  long remove(RoundWrites round, Queue queue, Predicate<Url> which, boolean queueToo) {
+    BitSet positions = new BitSet();
+    for (int at = 0; at < queue.members.count(); at++) {
+      positions.set(
+          at, which.test(queue.stored(round, queue.members.slot(round, at)).in(queue.name)));
+    }
+    if (positions.isEmpty()) {
+      return 0;
+    } else if (queueToo && positions.cardinality() == queue.members.count()) {
+      return delete(round, List.of(queue));
+    }
+    int open = queue.open();
+    queue.remove(round, positions, slot -> leases.end(round, queue, slot));
+    changed(queue);
+    return open - queue.open();
+  }
+
+  /**
+   * Takes in what another queue held. Of two settings, or two states of a URL, the stricter wins.
+   */
+  void adopt(RoundWrites round, QueueTransfer transfer) {
+    Queue queue = queues.findOrAdd(round, transfer.to());
+    queue.delaySeconds = Math.max(queue.delaySeconds, transfer.delaySeconds());
+    queue.blockedUntil = Math.max(queue.blockedUntil, transfer.blockedUntil());
+    queue.everLeased |= transfer.everLeased();
+    if (transfer.limit() > 0 && (queue.limit == 0 || transfer.limit() < queue.limit)) {
+      setLimit(round, queue, transfer.limit());
+    }
+    for (UrlState arrived : transfer.urls()) {
+      int slot = queue.discover(round, arrived.url().in(queue.name));
+      UrlState before = UrlState.of(round, queue, slot);
+      UrlState after = before.merge(arrived);
+      if (!after.isFresh()) {
+        queue.leaveState(round, slot, before.url(), leases.end(round, queue, slot));
+        queue.enterState(round, slot, after.url(), after.due());
+        after.lease().ifPresent(lease -> leases.grant(round, queue, slot, lease));
+      }
+    }
+    changed(queue);
   }
 
   private void set(RoundWrites round, Settings newSettings) {

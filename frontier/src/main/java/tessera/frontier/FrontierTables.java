@@ -6,22 +6,27 @@ import tessera.api.Codec;
 import tessera.api.Lifetime;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
+import tessera.api.Partitioner;
 import tessera.api.Tables;
+import tessera.frontier.protocol.QueueName;
 
 /**
  * Everything that a frontier saves. A key's upper half is a queue's number, or a partition's, and
  * places it. Its lower half is given with each table, in {@link RoundWrites}.
+ *
+ * @param open opens the tables for one round
+ * @param formerKeys the spellings under which hosts had queues before the {@link Conversion}, each
+ *     placed with its host
  */
-final class FrontierTables {
-  private FrontierTables() {}
+record FrontierTables(
+    Function<Partition, RoundWrites> open, ObjectTable<QueueName, Boolean> formerKeys) {
 
   /** What holds for every queue. Each partition has a copy. */
   record Settings(boolean active, long delaySeconds) {
     static final Settings INITIAL = new Settings(true, 1);
   }
 
-  /** Returns what opens the tables for one round. */
-  static Function<Partition, RoundWrites> declare(Tables tables) {
+  static FrontierTables declare(Tables tables) {
     var urls = table(tables, "urls", Codec.ofRecord(StoredUrl.class));
     var pages = table(tables, "pages", Codec.INTS);
     var dates = table(tables, "dates", Codec.LONG);
@@ -30,17 +35,29 @@ final class FrontierTables {
     var settings = table(tables, "settings", Codec.ofRecord(Settings.class));
     var receipts = table(tables, "receipts", Codec.ofRecord(DeduplicationLog.Saved.class));
     var limits = table(tables, "limits", Codec.LONG);
-    return partition ->
-        new RoundWrites(
-            partition.nanoTime(),
-            new WriteOverlay<>(partition.of(urls)),
-            new WriteOverlay<>(partition.of(pages)),
-            new WriteOverlay<>(partition.of(dates)),
-            new WriteOverlay<>(partition.of(leases)),
-            new WriteOverlay<>(partition.of(queues)),
-            new WriteOverlay<>(partition.of(settings)),
-            new WriteOverlay<>(partition.of(receipts)),
-            new WriteOverlay<>(partition.of(limits)));
+    var formerKeys =
+        tables.objects(
+            "former keys",
+            Codec.ofRecord(QueueName.class),
+            Codec.BOOLEAN,
+            key -> key.asHost().placement(),
+            Partitioner.hash(),
+            Boolean::logicalOr,
+            Lifetime.JOB);
+    Function<Partition, RoundWrites> open =
+        partition ->
+            new RoundWrites(
+                partition.nanoTime(),
+                new WriteOverlay<>(partition.of(urls)),
+                new WriteOverlay<>(partition.of(pages)),
+                new WriteOverlay<>(partition.of(dates)),
+                new WriteOverlay<>(partition.of(leases)),
+                new WriteOverlay<>(partition.of(queues)),
+                new WriteOverlay<>(partition.of(settings)),
+                new WriteOverlay<>(partition.of(receipts)),
+                new WriteOverlay<>(partition.of(limits)),
+                key -> partition.of(formerKeys).get(key).isPresent());
+    return new FrontierTables(open, formerKeys);
   }
 
   static long key(int upper, int lower) {
@@ -52,9 +69,10 @@ final class FrontierTables {
   }
 
   /**
-   * Only the owner writes a key, once a round, so the merge need only keep one value of the two.
+   * Only one partition writes a key, once a round, so the merge need only keep one value of the
+   * two.
    */
-  private static <V> ObjectTable<Long, V> table(Tables tables, String name, Codec<V> values) {
+  static <V> ObjectTable<Long, V> table(Tables tables, String name, Codec<V> values) {
     return tables.objects(
         name,
         Codec.LONG,

@@ -1,9 +1,11 @@
 package tessera.frontier;
 
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.QueueName;
@@ -164,8 +166,8 @@ final class Queue {
   }
 
   /**
-   * The slot that a URL has or would take. URLs whose hashes collide take consecutive slots. That
-   * is sound because a queue's URLs are only ever removed all together.
+   * The slot that a URL has or would take. URLs whose hashes collide take consecutive slots. One
+   * that is removed from before another leaves a tombstone.
    */
   private int probe(RoundWrites round, Url url, IntConsumer ifAbsent) {
     StoredUrl wanted = StoredUrl.discovered(url);
@@ -182,17 +184,46 @@ final class Queue {
 
   /** Moves a URL to waiting or finished. Its lease, if it had one, has just been ended. */
   void complete(RoundWrites round, int slot, StoredUrl before, StoredUrl after, boolean wasLeased) {
-    if (before.finished()) {
+    leaveState(round, slot, before, wasLeased);
+    enterState(round, slot, after, Optional.of(after.date()));
+  }
+
+  /** Leaves a URL in none of the four states. Its lease, if it had one, has just been ended. */
+  void leaveState(RoundWrites round, int slot, StoredUrl url, boolean wasLeased) {
+    if (url.finished()) {
       finished--;
     } else if (!wasLeased && !scheduled.cancel(round, slot)) {
       fresh--;
     }
-    round.urls().replace(key(slot), after);
-    if (after.finished()) {
+  }
+
+  /** Makes a URL finished, or else waiting. If it is neither, the caller leases it. */
+  void enterState(RoundWrites round, int slot, StoredUrl url, Optional<Long> due) {
+    round.urls().replace(key(slot), url);
+    if (url.finished()) {
       finished++;
     } else {
-      scheduled.add(round, slot, after.date());
+      due.ifPresent(date -> scheduled.add(round, slot, date));
     }
+  }
+
+  /**
+   * Removes the URLs at some positions among the members.
+   *
+   * @param endLease ends a slot's lease, and says whether it had one
+   */
+  void remove(RoundWrites round, BitSet positions, IntPredicate endLease) {
+    int[] slots = members.remove(round, positions);
+    for (int slot : slots) {
+      leaveState(round, slot, stored(round, slot), endLease.test(slot));
+      if (round.urls().get(key(slot + 1)).isPresent()) {
+        round.urls().replace(key(slot), StoredUrl.TOMBSTONE);
+      } else {
+        round.urls().remove(key(slot));
+      }
+    }
+    cursor -= positions.get(0, cursor).cardinality();
+    ranked = null;
   }
 
   /** The URL to lease next. Fresh and due ones take turns, so that neither kind starves. */

@@ -5,12 +5,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command;
-import tessera.frontier.protocol.Url;
 
 /** The commands that only read a partition's queues. */
 final class QueueQueries {
@@ -74,20 +71,6 @@ final class QueueQueries {
                     queue.find(round, asked.url()).map(url -> url.listedIn(queue.name)).stream())
             .toList();
     return new Answer.Page(found, 0, true, 0);
-  }
-
-  static Answer.Held holds(RoundWrites round, Queues queues, Command.Holds asked) {
-    Predicate<Url> isStored =
-        url ->
-            queues
-                .find(url.queue())
-                .filter(queue -> url.text().isEmpty() || queue.find(round, url).isPresent())
-                .isPresent();
-    return new Answer.Held(
-        IntStream.range(0, asked.urls().size())
-            .filter(at -> isStored.test(asked.urls().get(at)))
-            .boxed()
-            .toList());
   }
 
   static Answer.Matches search(RoundWrites round, Queues queues, Command.Search asked) {

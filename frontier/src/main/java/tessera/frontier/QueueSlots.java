@@ -1,10 +1,12 @@
 package tessera.frontier;
 
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * The slots of one queue's URLs in the order of their discovery. Full pages are in the {@code
- * pages} table and never change; the last few slots are saved with the queue.
+ * pages} table; the last few slots are saved with the queue.
  */
 final class QueueSlots {
   private static final int PAGE = 16;
@@ -51,6 +53,18 @@ final class QueueSlots {
     tail = new int[0];
     count -= removed.length;
     return removed;
+  }
+
+  /** Removes those at some positions, and returns their slots. The others keep their order. */
+  int[] remove(RoundWrites round, BitSet positions) {
+    int[] all = IntStream.range(0, count).map(at -> slot(round, at)).toArray();
+    while (count > 0) {
+      removeNewest(round);
+    }
+    IntStream.range(0, all.length)
+        .filter(at -> !positions.get(at))
+        .forEach(at -> add(round, all[at]));
+    return positions.stream().map(at -> all[at]).toArray();
   }
 
   private int[] page(RoundWrites round, int page) {

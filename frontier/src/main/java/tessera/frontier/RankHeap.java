@@ -23,9 +23,11 @@ final class RankHeap extends LongHeap {
     return (int) first();
   }
 
+  /** NaN is no rank, and comes last. The two zeros are equal. */
   void add(double rank, int position) {
     // The bits of a float, changed so that a greater one is a lesser int.
-    int bits = Float.floatToIntBits((float) rank);
+    int bits =
+        Float.floatToIntBits(Double.isNaN(rank) ? Float.NEGATIVE_INFINITY : (float) rank + 0f);
     push((long) ~(bits ^ (bits >> 31 >>> 1)) << 32 | position);
   }
 }

@@ -1,6 +1,8 @@
 package tessera.frontier;
 
 import java.util.List;
+import java.util.function.Predicate;
+import tessera.frontier.protocol.QueueName;
 
 /**
  * One partition's write overlays on the {@link FrontierTables} for one round, and the monotonic
@@ -14,6 +16,8 @@ import java.util.List;
  * @param settings by 0
  * @param receipts by a count that wraps round
  * @param limits by 0: the limit of each queue that has one
+ * @param isFormerKey whether the {@link Conversion} has recorded a spelling of one of this
+ *     partition's hosts
  */
 record RoundWrites(
     long nanos,
@@ -24,7 +28,8 @@ record RoundWrites(
     WriteOverlay<Queue.Saved> queues,
     WriteOverlay<FrontierTables.Settings> settings,
     WriteOverlay<DeduplicationLog.Saved> receipts,
-    WriteOverlay<Long> limits) {
+    WriteOverlay<Long> limits,
+    Predicate<QueueName> isFormerKey) {
 
   void flush() {
     List.of(urls, pages, dates, leases, queues, settings, receipts, limits)

@@ -17,6 +17,9 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
   private static final int WHOLE = -1;
   private static final List<String> SCHEMES = List.of("https://", "http://");
 
+  /** Holds a slot, so that a search goes on to the next. It equals no URL. */
+  static final StoredUrl TOMBSTONE = new StoredUrl(WHOLE - 1, "", new byte[0], 0, Completions.NONE);
+
   static StoredUrl discovered(Url url) {
     String text = url.text();
     String key = url.queue().key();
@@ -82,5 +85,20 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
   StoredUrl completed(Completion completion, byte[] newMetadata, long today) {
     return new StoredUrl(
         scheme, rest, newMetadata, completion.date(), completions.with(completion, today));
+  }
+
+  /**
+   * Of two records of one URL, the one that keeps it away for longer, with the completions of both.
+   */
+  StoredUrl merge(StoredUrl other) {
+    StoredUrl later = finished() || (!other.finished() && date >= other.date) ? this : other;
+    return new StoredUrl(
+        scheme, rest, later.metadata, later.date, completions.plus(other.completions));
+  }
+
+  /** As another queue would hold it. */
+  StoredUrl movedTo(Url url) {
+    StoredUrl there = discovered(url);
+    return new StoredUrl(there.scheme, there.rest, metadata, date, completions);
   }
 }

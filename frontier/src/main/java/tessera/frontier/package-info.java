@@ -12,6 +12,7 @@
  *   <li>Leasing: the {@code QueueScheduler} says whose turn it is, a {@code LeaseBatch} takes URLs
  *       from them, and {@code Leases} holds those until their terms end.
  *   <li>Commands that arrive twice: {@code Completions} and {@code DeduplicationLog}.
+ *   <li>Queues that an earlier release stored under other keys: {@code Conversion}.
  * </ul>
  */
 package tessera.frontier;

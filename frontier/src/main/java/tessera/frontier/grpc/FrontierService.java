@@ -50,6 +50,7 @@ import java.util.logging.Logger;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.HostKeys;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
 
@@ -96,17 +97,19 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private final Semaphore listingRequests = new Semaphore(MAX_LISTING_REQUESTS, true);
   private final Semaphore countingRequests = new Semaphore(MAX_LISTING_REQUESTS, true);
   private final Partitions partitions;
+  private final QueueKeys keys;
   private final Leasing leasing;
 
   FrontierService(Partitions partitions) {
     this.partitions = partitions;
+    keys = new QueueKeys(partitions);
     leasing = new Leasing(partitions, System::nanoTime);
   }
 
   @Override
   public StreamObserver<URLItem> putURLs(StreamObserver<AckMessage> acks) {
     return new PutStream(
-        partitions, (ServerCallStreamObserver<AckMessage>) acks, unacknowledgedBytes);
+        partitions, keys, (ServerCallStreamObserver<AckMessage>) acks, unacknowledgedBytes);
   }
 
   @Override
@@ -272,7 +275,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private URLItem find(URLStatusRequest asked) {
     URLInfo.Builder info = URLInfo.newBuilder().setUrl(asked.getUrl());
     return Items.parse(info.setKey(asked.getKey()).setCrawlID(asked.getCrawlID()).build())
-        .map(parsed -> new QueueKeys(partitions).resolve(List.of(parsed)).getFirst())
+        .map(parsed -> keys.resolve(List.of(parsed.url())).getFirst())
         .map(
             url ->
                 partitions.ask(
@@ -334,7 +337,12 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   @Override
   public void deleteQueue(QueueWithinCrawlParams asked, StreamObserver<Urlfrontier.Long> out) {
-    reply(out, () -> number(change(asked, asked.getCrawlID(), asked.getKey(), Change.Delete::new)));
+    Function<QueueName, Change> change =
+        queue ->
+            queue.key().equals(asked.getKey())
+                ? new Change.Delete(queue)
+                : new Change.DeleteAs(new QueueName(queue.crawl(), asked.getKey()));
+    reply(out, () -> number(change(asked, asked.getCrawlID(), asked.getKey(), change)));
   }
 
   @Override
@@ -419,11 +427,11 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
 
   /** The key of the queue that a request names, if any. It may ask the cluster. */
   private Optional<String> key(Message asked, String crawl, String key) {
-    if (QueueKeys.usual(bounded("key", key)).equals(key)) {
-      return key.isEmpty() ? Optional.empty() : Optional.of(key);
+    if (!HostKeys.isAmbiguous(bounded("key", key))) {
+      return key.isEmpty() ? Optional.empty() : Optional.of(HostKeys.asHost(key));
     }
-    QueueName spelt = new QueueName(crawl(crawl), key);
-    return Optional.of(askCluster(asked, () -> new QueueKeys(partitions).resolve(spelt)));
+    QueueName given = new QueueName(crawl(crawl), key);
+    return Optional.of(askCluster(asked, () -> keys.resolve(given)).key());
   }
 
   /** A question may be copied for every partition, so it must not be as long as a message may. */

@@ -8,20 +8,19 @@ import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import tessera.api.KeyHash;
 import tessera.api.Partitioner;
-import tessera.formats.urls.HostNames;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command.Completion;
+import tessera.frontier.protocol.HostKeys;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
 
 /** Translates between the API's URLs and the job's, and decides which are bad. */
 final class Items {
-  static final int MOST_KEY_CHARACTERS = 255;
+  static final int MOST_KEY_CHARACTERS = HostKeys.MOST_CHARACTERS;
   static final int MOST_URL_CHARACTERS = 16 << 10;
   private static final int MOST_METADATA_BYTES = 256 << 10;
   private static final byte[] NO_METADATA = {};
@@ -29,16 +28,8 @@ final class Items {
   /** At three bytes each, within the 4 MiB that a gRPC client takes unless told otherwise. */
   static final int MOST_ID_CHARACTERS = 1 << 20;
 
-  /**
-   * A URL in the queue of its host's name.
-   *
-   * @param spelt the queue that its key, or else its host, spells; see {@link QueueKeys}
-   */
-  record Parsed(Url url, QueueName spelt, Optional<Completion> completion) {
-    boolean isRenamed() {
-      return !spelt.equals(url.queue());
-    }
-  }
+  /** A URL in its queue, unless its key is ambiguous, which {@link QueueKeys} settles. */
+  record Parsed(Url url, Optional<Completion> completion) {}
 
   private Items() {}
 
@@ -54,7 +45,7 @@ final class Items {
         .map(
             each ->
                 item.hasKnown()
-                    ? new Parsed(each.url, each.spelt, Optional.of(completion(item, each.url)))
+                    ? new Parsed(each.url, Optional.of(completion(item, each.url)))
                     : each);
   }
 
@@ -64,7 +55,7 @@ final class Items {
     if (colon == 0 || text.length() > MOST_URL_CHARACTERS || hasControlCharacter(text)) {
       return Optional.empty();
     }
-    String key = info.getKey().isEmpty() ? host(text, colon) : info.getKey();
+    String key = info.getKey().isEmpty() ? HostKeys.spelling(text) : info.getKey();
     String crawl = CrawlID.normaliseCrawlID(info.getCrawlID());
     byte[] metadata =
         info.getMetadataCount() == 0
@@ -75,14 +66,9 @@ final class Items {
         || metadata.length > MOST_METADATA_BYTES) {
       return Optional.empty();
     }
-    String name =
-        info.getKey().isEmpty()
-            ? HostNames.inUrl(text).filter(host -> host.length() <= MOST_KEY_CHARACTERS).orElse(key)
-            : QueueKeys.usual(key);
-    Url url = new Url(new QueueName(crawl, name), text, metadata);
-    return Optional.of(
-        new Parsed(
-            url, name.equals(key) ? url.queue() : new QueueName(crawl, key), Optional.empty()));
+    Url url = new Url(new QueueName(crawl, key), text, metadata);
+    boolean isHost = info.getKey().isEmpty() || !HostKeys.isAmbiguous(key);
+    return Optional.of(new Parsed(isHost ? url.atHost() : url, Optional.empty()));
   }
 
   static URLInfo info(Url url) {
@@ -170,24 +156,5 @@ final class Items {
       }
     }
     return false;
-  }
-
-  /**
-   * The host as it is spelt, in lower case, or empty. {@code java.net.URI} refuses much that
-   * crawlers do meet.
-   */
-  private static String host(String url, int colon) {
-    if (!url.startsWith("://", colon)) {
-      return "";
-    }
-    int start = colon + 3;
-    int end = start;
-    for (; end < url.length() && "/?#".indexOf(url.charAt(end)) < 0; end++) {
-      start = url.charAt(end) == '@' ? end + 1 : start;
-    }
-    String authority = url.substring(start, end);
-    int stop = authority.startsWith("[") ? authority.indexOf(']') + 1 : authority.indexOf(':');
-    String host = stop < 0 ? authority : authority.substring(0, stop);
-    return host.contains(" ") ? "" : host.toLowerCase(Locale.ROOT);
   }
 }

@@ -24,7 +24,6 @@ import java.util.concurrent.locks.LockSupport;
 import org.slf4j.LoggerFactory;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command;
-import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
 
 /**
@@ -43,13 +42,15 @@ final class PutStream implements StreamObserver<URLItem> {
 
   private record Pending(String id, Items.Parsed item, int bytes) {
     Optional<Completing> completing() {
-      return item.completion().map(_ -> new Completing(item.url().queue(), item.url().text()));
+      return item.completion()
+          .map(_ -> new Completing(item.url().queue().crawl(), item.url().text()));
     }
   }
 
-  private record Completing(QueueName queue, String url) {}
+  private record Completing(String crawl, String url) {}
 
   private final Partitions partitions;
+  private final QueueKeys keys;
   private final OpenCall call = OpenCall.current();
   private final Context context = Context.current();
   private final ServerCallStreamObserver<AckMessage> acks;
@@ -77,9 +78,13 @@ final class PutStream implements StreamObserver<URLItem> {
   private boolean closed;
 
   PutStream(
-      Partitions partitions, ServerCallStreamObserver<AckMessage> acks, AtomicLong gatewayBytes) {
+      Partitions partitions,
+      QueueKeys keys,
+      ServerCallStreamObserver<AckMessage> acks,
+      AtomicLong gatewayBytes) {
     this.partitions = partitions;
 
+    this.keys = keys;
     this.acks = acks;
     this.gatewayBytes = gatewayBytes;
     acks.disableAutoRequest();
@@ -207,7 +212,7 @@ final class PutStream implements StreamObserver<URLItem> {
       Map<Integer, Command.Put> puts = new LinkedHashMap<>();
       long today = Dates.today();
       Iterator<Url> urls =
-          new QueueKeys(partitions).resolve(batch.stream().map(Pending::item).toList()).iterator();
+          keys.resolve(batch.stream().map(pending -> pending.item.url()).toList()).iterator();
       for (Pending pending : batch) {
         Url url = urls.next();
         int partition = partitions.of(url.queue());

@@ -7,88 +7,72 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import tessera.formats.urls.HostNames;
+import java.util.concurrent.ConcurrentHashMap;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.HostKeys;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
 
 /**
- * Finds the queue that a crawler means. All the spellings of a host share the queue of its {@link
- * HostNames name}, whether the host comes from a URL or is given as a key.
- *
- * <p>A frontier that began before hosts had one name may have stored URLs under another spelling.
- * Nothing is moved: such a queue keeps its URLs, its delay and its spelling until it is deleted. No
- * new one is ever made, so the answer for a URL cannot change while it is leased. Only spellings
- * that differ from their names cost a question to the cluster.
+ * Settles the keys that are {@linkplain HostKeys#isAmbiguous ambiguous}. Such a key is a word,
+ * unless the job has recorded it as a former key: one that a host's queue had before an upgrade,
+ * and that crawlers may therefore hold. That record is complete before any call is answered, and
+ * never changes.
  */
-record QueueKeys(Partitions partitions) {
-  /** Other keys are the crawler's own words, such as {@code Shard1} or {@code 1.5}. */
-  private static final Pattern DOMAIN =
-      Pattern.compile("[^A-Z/:@?#\\\\ ]+[.\u3002][^A-Z/:@?#\\\\ .0-9][^A-Z/:@?#\\\\ .]*\\.*");
+final class QueueKeys {
+  private static final int MOST_REMEMBERED = 1 << 14;
 
-  /** The key of a new queue that a crawler calls so. */
-  static String usual(String key) {
-    String name = key.length() > Items.MOST_KEY_CHARACTERS ? key : HostNames.of(key);
-    return !name.equals(key)
-            && name.length() <= Items.MOST_KEY_CHARACTERS
-            && DOMAIN.matcher(key).matches()
-        ? name
-        : key;
+  private final Partitions partitions;
+  private final Map<QueueName, Boolean> isFormer = new ConcurrentHashMap<>();
+
+  QueueKeys(Partitions partitions) {
+    this.partitions = partitions;
   }
 
-  /** The key of the queue that a crawler calls so. */
-  String resolve(QueueName spelt) {
-    Url any = new Url(spelt, "", new byte[0]);
-    return stored(List.of(any)).isEmpty() ? usual(spelt.key()) : spelt.key();
+  /** The queue that a crawler calls so. It asks the cluster only about an ambiguous key. */
+  QueueName resolve(QueueName given) {
+    return HostKeys.isAmbiguous(given.key()) && formerAmong(List.of(given)).isEmpty()
+        ? given
+        : given.asHost();
   }
 
-  /** Each URL in the queue that it belongs to. */
-  List<Url> resolve(List<Items.Parsed> urls) {
-    List<Url> questions =
-        urls.stream().filter(Items.Parsed::isRenamed).map(QueueKeys::question).toList();
-    Set<Integer> stored = stored(questions);
-    List<Url> resolved = new ArrayList<>(urls.size());
-    int asked = 0;
-    for (Items.Parsed each : urls) {
-      boolean stays = each.isRenamed() && stored.contains(asked++);
-      resolved.add(
-          stays ? new Url(each.spelt(), each.url().text(), each.url().metadata()) : each.url());
+  /** Each of the URLs that {@link Items} has parsed, in the queue that it belongs to. */
+  List<Url> resolve(List<Url> urls) {
+    Set<QueueName> former =
+        formerAmong(
+            urls.stream()
+                .map(Url::queue)
+                .distinct()
+                .filter(queue -> HostKeys.isAmbiguous(queue.key()))
+                .toList());
+    return urls.stream().map(url -> former.contains(url.queue()) ? url.atHost() : url).toList();
+  }
+
+  private Set<QueueName> formerAmong(List<QueueName> names) {
+    Set<QueueName> former = new HashSet<>();
+    Map<Integer, Command.AreFormer> questions = new TreeMap<>();
+    for (QueueName name : names) {
+      Boolean known = isFormer.get(name);
+      if (known == null) {
+        questions
+            .computeIfAbsent(
+                partitions.of(name.asHost()), _ -> new Command.AreFormer(new ArrayList<>()))
+            .keys()
+            .add(name);
+      } else if (known) {
+        former.add(name);
+      }
     }
-    return resolved;
-  }
-
-  /**
-   * In {@code http://a\@b/} the host was taken to be b. That queue is another host's, so it keeps
-   * only the URLs that it has.
-   */
-  private static Url question(Items.Parsed parsed) {
-    boolean sameHost = usual(parsed.spelt().key()).equals(parsed.url().queue().key());
-    return new Url(parsed.spelt(), sameHost ? "" : parsed.url().text(), new byte[0]);
-  }
-
-  /** The positions of those that are stored, as {@link Command.Holds} means it. */
-  private Set<Integer> stored(List<Url> questions) {
-    Map<Integer, List<Integer>> shares =
-        IntStream.range(0, questions.size())
-            .boxed()
-            .collect(Collectors.groupingBy(at -> partitions.of(questions.get(at).queue())));
-    Map<Integer, Command> commands = new TreeMap<>();
-    shares.forEach(
-        (partition, share) ->
-            commands.put(
-                partition, new Command.Holds(share.stream().map(questions::get).toList())));
-    Set<Integer> stored = new HashSet<>();
-    partitions
-        .ask(commands, Answer.Held.class)
-        .forEach(
-            (partition, held) ->
-                held.positions()
-                    .forEach(
-                        at -> stored.add(Objects.requireNonNull(shares.get(partition)).get(at))));
-    return stored;
+    for (var answer : partitions.ask(questions, Answer.Former.class).entrySet()) {
+      former.addAll(answer.getValue().keys());
+      for (QueueName asked : Objects.requireNonNull(questions.get(answer.getKey())).keys()) {
+        if (isFormer.size() >= MOST_REMEMBERED) {
+          isFormer.clear();
+        }
+        isFormer.put(asked, former.contains(asked));
+      }
+    }
+    return former;
   }
 }

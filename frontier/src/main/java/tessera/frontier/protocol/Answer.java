@@ -94,6 +94,5 @@ public sealed interface Answer {
   /** URLs, how many were passed over before them, and where to go on from unless it is finished. */
   record Page(List<Listed> urls, long skipped, boolean finished, long next) implements Answer {}
 
-  /** The positions of the URLs or queues that are stored. */
-  record Held(List<Integer> positions) implements Answer {}
+  record Former(List<QueueName> keys) implements Answer {}
 }

@@ -22,4 +22,10 @@ public sealed interface Change {
 
   /** Forgets every queue of a crawl. The answer counts as that of {@link Delete} does. */
   record DeleteCrawl(String crawl) implements Change {}
+
+  /**
+   * A {@link Delete} of a host's queue by another spelling than its name. If that spelling once had
+   * a queue of its own, it forgets only the URLs that are spelt so.
+   */
+  record DeleteAs(QueueName spelt) implements Change {}
 }

@@ -142,8 +142,8 @@ public sealed interface Command {
   record Extend(long token, long termMillis, long graceMillis) implements Command {}
 
   /**
-   * Asks which of these URLs are stored in their queues. Of one with no text, it asks whether its
-   * queue exists. Answered by {@link Answer.Held}.
+   * Asks which of these keys a host's queue had before an upgrade. Answered by {@link
+   * Answer.Former}.
    */
-  record Holds(List<Url> urls) implements Command {}
+  record AreFormer(List<QueueName> keys) implements Command {}
 }

@@ -12,7 +12,9 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import tessera.api.Codec;
 import tessera.api.Derived;
+import tessera.api.Kernel;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
@@ -27,16 +29,19 @@ import tessera.frontier.protocol.Envelope;
 /** The real job on tables in maps, with a clock that only tests move. Each call is one round. */
 final class FakeFrontier implements FrontierJob {
   private final Service<Envelope, Answer> service;
+  private final Kernel<Codec.Nothing> conversion;
   private final int partitions;
   private final Map<String, FakeTable<?, ?>> tables = new HashMap<>();
   private final Map<Integer, Object> derived = new HashMap<>();
   private volatile long nanos;
+  private long aggregate;
 
   @SuppressWarnings("unchecked")
   FakeFrontier(int partitions) {
     this.partitions = partitions;
     Declarations job = Declarations.of(new Frontier(), new Arguments(List.of("--port=1"), "/"));
     service = (Service<Envelope, Answer>) job.allServices().getFirst();
+    conversion = (Kernel<Codec.Nothing>) job.allKernels().getFirst();
   }
 
   long nanoTime() {
@@ -50,6 +55,21 @@ final class FakeFrontier implements FrontierJob {
   /** Keeps the tables alone, as a recovery does. */
   synchronized void recover() {
     derived.clear();
+  }
+
+  /** Converts the stored queues, with a recovery before each pass, and returns how many ran. */
+  synchronized int upgrade() {
+    int passes = 0;
+    do {
+      recover();
+      aggregate = 0;
+      for (int index = 0; index < partitions; index++) {
+        conversion.body().run(partition(index), Codec.Nothing.NOTHING);
+      }
+      tables.values().forEach(FakeTable::barrier);
+      passes++;
+    } while (aggregate > 0);
+    return passes;
   }
 
   synchronized long entries(String table) {
@@ -87,6 +107,7 @@ final class FakeFrontier implements FrontierJob {
                   case "index" -> index;
                   case "count" -> partitions;
                   case "nanoTime" -> nanos;
+                  case "update" -> aggregate += (long) arguments[1];
                   case "of" -> view((ObjectTable<?, ?>) arguments[0], index);
                   case "get" ->
                       derived.computeIfAbsent(
@@ -95,8 +116,10 @@ final class FakeFrontier implements FrontierJob {
                 });
   }
 
-  private FakeTable<?, ?> view(ObjectTable<?, ?> table, int index) {
-    return tables.computeIfAbsent(table.name() + index, _ -> new FakeTable<>(table, index));
+  @SuppressWarnings("unchecked")
+  private <K, V> FakeTable<K, V> view(ObjectTable<K, V> table, int index) {
+    return (FakeTable<K, V>)
+        tables.computeIfAbsent(table.name() + index, _ -> new FakeTable<>(table, index));
   }
 
   private final class FakeTable<K, V> implements ObjectTable.View<K, V> {
@@ -109,6 +132,14 @@ final class FakeFrontier implements FrontierJob {
     FakeTable(ObjectTable<K, V> table, int index) {
       this.table = table;
       this.index = index;
+    }
+
+    /** Only the conversion writes to other partitions. */
+    private FakeTable<K, V> receiver(K key) {
+      long placement = table.placement().applyAsLong(key);
+      return List.of("transfers", "former keys").contains(table.name())
+          ? view(table, ((Partitioner) table.keys()).partitionOf(placement, partitions))
+          : this;
     }
 
     void barrier() {
@@ -134,7 +165,7 @@ final class FakeFrontier implements FrontierJob {
 
     @Override
     public void update(K key, V value) {
-      updates.add(Map.entry(key, table.valueCodec().encode(value)));
+      receiver(key).updates.add(Map.entry(key, table.valueCodec().encode(value)));
     }
 
     @Override
@@ -151,7 +182,7 @@ final class FakeFrontier implements FrontierJob {
 
     @Override
     public void remove(K key) {
-      removals.add(key);
+      receiver(key).removals.add(key);
     }
 
     @Override
