@@ -155,6 +155,52 @@ class IterateTest {
         .containsExactly(expected, within(1e-13 * expected[0]));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "x * weight"})
+  void eachSumIsAsPreciseAsItsOwnMessagesWhateverOthersAreSent(String send) {
+    double[] values = {1e300, -1e150, 3.3e17, 1, 0.1, -1e-30, 1e-300, 3 * Double.MIN_VALUE};
+    StringBuilder links = new StringBuilder();
+    StringBuilder state = new StringBuilder("--state x=0");
+    List<String> expected = new ArrayList<>();
+    for (int id = 0; id < values.length; id++) {
+      links.append((id + " " + id + " 1\n").repeat(2));
+      state.append(" + if(id == %d, %s, 0)".formatted(id, values[id]));
+      expected.add(id + " " + 4 * values[id]);
+    }
+    tester.file("links", links.toString());
+
+    assertThat(run(state.toString(), "--send " + send, "--update x=received", "--rounds 2").lines())
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void smallMessageOutlastsLargeOnesThatCancel() {
+    tester.file("links", "1 0\n2 0\n3 0\n").crashRuns(0);
+    assertThat(
+            run(
+                    "--state x=if(id == 1, 1e40, if(id == 2, 0.1, -1e40))",
+                    "--send x",
+                    "--update x=received",
+                    "--rounds 1")
+                .lines())
+        .contains("0 0.1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"max", "min", "sum"})
+  void weightIsDividedAsWritten(String merge) {
+    tester.file("links", "1 2 49\n2 3 103\n3 1 1e-310\n").crashRuns(0);
+    assertThat(
+            run(
+                    "--state x=0",
+                    "--send weight / out_weight",
+                    "--merge " + merge,
+                    "--update x=received",
+                    "--rounds 1")
+                .lines())
+        .containsExactlyInAnyOrder("1 1.0", "2 1.0", "3 1.0");
+  }
+
   @Test
   void severalMessagesHaveTheirOwnMergesAndAllUpdatesSeeTheOldState() {
     double[] distance = each(vertex -> vertex == 7 || vertex == 9 ? 0 : Double.POSITIVE_INFINITY);

@@ -10,8 +10,10 @@ import tessera.core.input.LocalFile;
 final class OutWeights {
   private static final int HALF_BITS = 31;
 
-  /** Keeps the scale finite. Weights so far below it that they vanish are not normal doubles. */
-  private static final int LEAST_EXPONENT = -990;
+  /** Weights below this are first multiplied by {@link #LIFT}, which keeps their scale finite. */
+  private static final double TINY = 0x1p-990;
+
+  private static final double LIFT = 0x1p100;
 
   /** A sum carries at this bit, which takes 2^31 edges. One row of a batch adds less than that. */
   private static final int CARRY_BIT = 62;
@@ -41,9 +43,10 @@ final class OutWeights {
   }
 
   void add(int slot, double[] weights, int from, int to) {
+    double lift = lift(slot);
     double scale = scale(slot);
     for (int edge = from; edge < to; edge++) {
-      double scaled = weights[edge] * scale;
+      double scaled = weights[edge] * lift * scale;
       double upper = Math.floor(scaled);
       upperHalves[slot] += (long) upper;
       lowerHalves[slot] += (long) Math.rint((scaled - upper) * (1L << HALF_BITS));
@@ -70,13 +73,18 @@ final class OutWeights {
         slot ->
             (total(upperHalves, upperCarries, slot)
                     + total(lowerHalves, lowerCarries, slot) / (1L << HALF_BITS))
-                / scale(slot));
+                / scale(slot)
+                / lift(slot));
     return file.append(sums, 0, sums.length);
   }
 
-  /** The power of two that brings the largest weight just under 2^31. */
+  private double lift(int slot) {
+    return largest[slot] * factor(slot) < TINY ? LIFT : 1;
+  }
+
+  /** The power of two that brings the largest lifted weight just under 2^31. */
   private double scale(int slot) {
-    int exponent = Math.max(LEAST_EXPONENT, Math.getExponent(largest[slot] * factor(slot)));
+    int exponent = Math.getExponent(Math.max(TINY, largest[slot] * factor(slot) * lift(slot)));
     return Double.longBitsToDouble((long) (Double.MAX_EXPONENT + HALF_BITS - 1 - exponent) << 52);
   }
 }

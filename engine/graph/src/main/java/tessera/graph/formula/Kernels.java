@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.DoubleToLongFunction;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -24,6 +25,7 @@ import tessera.api.Merge;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Tables;
+import tessera.formats.expressions.Operator;
 import tessera.graph.Graph;
 import tessera.graph.GraphColumn;
 import tessera.graph.VertexIds;
@@ -37,6 +39,12 @@ final class Kernels {
 
   private record Step(boolean first, Graph.Scope scope, double[] values) {}
 
+  /** One limb of a message that is summed, which is given by its position. */
+  private record Part(int message, Limb limb) {}
+
+  /** A pass that sends a part, or else the round itself. Either adds up what the last pass sent. */
+  private record Sending(Step step, Optional<Part> arrived, Optional<Part> part) {}
+
   private final Plan plan;
   private final Graph graph;
 
@@ -49,7 +57,14 @@ final class Kernels {
   private final Optional<Kernel<Codec.Nothing>> countInDegrees;
   private final Aggregate<Map<Integer, Tally>> tallies;
   private final Kernel<Measure> measure;
-  private final Kernel<Step> send;
+
+  /** What each vertex got of the last {@link Part}. Present if any message is summed. */
+  private final @Nullable LongTable limbSums;
+
+  /** What each vertex has got of this round's earlier parts, by the message's position. */
+  private final Map<Integer, DoubleTable> partialSums = new HashMap<>();
+
+  private final Kernel<Sending> send;
   private final Kernel<Step> write;
 
   Kernels(Tables job, Plan plan, Graph graph, Output output) {
@@ -62,12 +77,21 @@ final class Kernels {
           switch (message.merge()) {
             case MIN -> Merge.min();
             case MAX -> Merge.max();
-            default -> Merge.exactSum(1);
+            default -> Merge.sum();
           };
       tables.put(
           new Node.Variable(Source.RECEIVED, message.name()),
           job.doubles("message-" + message.name(), graph.vertices(), merge, Lifetime.ROUND));
+      if (message.magnitude().isPresent()) {
+        partialSums.put(
+            plan.later.messages().indexOf(message),
+            job.doubles("partial-" + message.name(), graph.vertices(), merge, Lifetime.ROUND));
+      }
     }
+    limbSums =
+        partialSums.isEmpty()
+            ? null
+            : job.longs("limb", graph.vertices(), Merge.sum(), Lifetime.ROUND);
     for (Node state : plan.later.stored().keySet()) {
       tables.put(
           state.kind,
@@ -94,7 +118,7 @@ final class Kernels {
               return both;
             });
     measure = job.kernel("measure", Codec.ofRecord(Measure.class), this::measure);
-    send = job.kernel("send", Codec.ofRecord(Step.class), this::send);
+    send = job.kernel("send", Codec.ofRecord(Sending.class), this::send);
     write =
         job.kernel(
             "write",
@@ -155,12 +179,85 @@ final class Kernels {
         .forEach(at -> partition.update(tallies, Map.of(totals.get(at).slot, own[at])));
   }
 
+  /** A pass for each limb of each sum, and then the round. */
   void send(Controller controller, boolean first, Graph.Scope scope, double[] values) {
-    controller.round(send, new Step(first, scope, values.clone()));
+    Step step = new Step(first, scope, values.clone());
+    List<Plan.Message> messages = phaseOf(step).messages();
+    Optional<Part> arrived = Optional.empty();
+    for (int at = 0; at < messages.size(); at++) {
+      double left = messages.get(at).magnitude().map(total -> values[total.slot]).orElse(0.0);
+      for (Limb limb = Limb.first(left); left > 0; limb = limb.next(left)) {
+        Optional<Part> part = Optional.of(new Part(at, limb));
+        controller.pass(send, new Sending(step, arrived, part));
+        arrived = part;
+        Tally greatest = Objects.requireNonNull(controller.get(tallies).orElseThrow().get(at));
+        left = greatest.value() * (double) graph.edgeCount(controller);
+      }
+    }
+    controller.round(send, new Sending(step, arrived, Optional.empty()));
   }
 
-  private void send(Partition partition, Step step) {
-    Plan.Phase phase = step.first ? plan.first : plan.later;
+  private Plan.Phase phaseOf(Step step) {
+    return step.first ? plan.first : plan.later;
+  }
+
+  private void send(Partition partition, Sending sending) {
+    partialSums.forEach((message, partial) -> addUp(partition, sending, message, partial));
+    if (sending.part.isPresent()) {
+      tables.values().forEach(partition::keep);
+      sendPart(partition, sending.step, sending.part.get());
+    } else {
+      storeAndSendExtremes(partition, sending.step);
+    }
+  }
+
+  /** Carries a message's sums on to the next pass, or from the round into what is received. */
+  private void addUp(Partition partition, Sending sending, int message, DoubleTable partial) {
+    Limb limb =
+        sending.arrived.filter(part -> part.message == message).map(Part::limb).orElse(null);
+    if (limb == null && sending.part.isPresent()) {
+      partition.keep(partial);
+      return;
+    }
+    LongTable units = Objects.requireNonNull(limbSums);
+    DoubleTable into =
+        sending.part.isPresent() ? partial : tableOf(plan.later.messages().get(message));
+    Consumer<Graph.Vertex> add =
+        vertex ->
+            vertex.update(
+                into, vertex.get(partial) + (limb == null ? 0 : limb.valueOf(vertex.get(units))));
+    partition.of(graph).forEachVertex(sending.step.scope, add);
+  }
+
+  private void sendPart(Partition partition, Step step, Part part) {
+    Plan.Message message = phaseOf(step).messages().get(part.message);
+    Evaluation value = new Evaluation(partition, step.values, List.of(message.value()));
+    LongTable table = Objects.requireNonNull(limbSums);
+    Tally greatestLeft = new Tally(Operator.MAX);
+    DoubleToLongFunction units =
+        whole -> {
+          greatestLeft.add(Math.abs(part.limb.left(whole)));
+          return part.limb.unitsOf(whole);
+        };
+    Graph.View own = partition.of(graph);
+    if (message.route() == Plan.Route.ALONG) {
+      own.sendAlong(
+          table,
+          step.scope,
+          vertex -> vertex.outDegree() > 0 ? units.applyAsLong(value.at(vertex).get(0)) : 0);
+    } else {
+      LongTable.View targets = partition.of(table);
+      value.forEachEdge(own, (target, whole) -> targets.update(target, units.applyAsLong(whole)));
+    }
+    partition.update(tallies, Map.of(part.message, greatestLeft));
+  }
+
+  private DoubleTable tableOf(Plan.Message message) {
+    return table(new Node.Variable(Source.RECEIVED, message.name()));
+  }
+
+  private void storeAndSendExtremes(Partition partition, Step step) {
+    Plan.Phase phase = phaseOf(step);
     Graph.View own = partition.of(graph);
     if (!phase.stored().isEmpty()) {
       DoubleTable[] into =
@@ -178,7 +275,10 @@ final class Kernels {
           });
     }
     for (Plan.Message message : phase.messages()) {
-      DoubleTable table = table(new Node.Variable(Source.RECEIVED, message.name()));
+      if (message.magnitude().isPresent()) {
+        continue;
+      }
+      DoubleTable table = tableOf(message);
       Evaluation value = new Evaluation(partition, step.values, List.of(message.value()));
       if (message.route() == Plan.Route.ALONG) {
         own.sendAlong(
@@ -187,14 +287,7 @@ final class Kernels {
             vertex -> vertex.outDegree() > 0 ? value.at(vertex).get(0) : 0,
             _ -> {});
       } else {
-        DoubleTable.View targets = partition.of(table);
-        own.forEachVertex(
-            Graph.Scope.SOURCES,
-            source -> {
-              value.at(source);
-              source.forEachEdge(
-                  (target, weight) -> targets.update(target, value.along(source, weight).get(0)));
-            });
+        value.forEachEdge(own, partition.of(table)::update);
       }
     }
   }
@@ -204,7 +297,7 @@ final class Kernels {
   }
 
   private void write(Partition partition, Step step, Output.Lines lines) {
-    List<Node> fields = (step.first ? plan.first : plan.later).state();
+    List<Node> fields = phaseOf(step).state();
     Evaluation state = new Evaluation(partition, step.values, fields);
     VertexIds ids = partition.of(graph).ids();
     Consumer<Graph.Vertex> writeLine =
@@ -280,6 +373,17 @@ final class Kernels {
       values[weightSlot] = weight;
       ofEdge.run(values, readers, source);
       return this;
+    }
+
+    /** Gives each edge's target the value of the first root along that edge. */
+    void forEachEdge(Graph.View own, Graph.EdgeVisitor receiver) {
+      own.forEachVertex(
+          Graph.Scope.SOURCES,
+          source -> {
+            at(source);
+            source.forEachEdge(
+                (target, weight) -> receiver.visit(target, along(source, weight).get(0)));
+          });
     }
 
     double get(int root) {

@@ -1,12 +1,7 @@
 package tessera.graph.formula;
 
 import static tessera.formats.expressions.Operator.ADD;
-import static tessera.formats.expressions.Operator.CEIL;
-import static tessera.formats.expressions.Operator.DIVIDE;
-import static tessera.formats.expressions.Operator.GREATEST;
-import static tessera.formats.expressions.Operator.LOG2;
 import static tessera.formats.expressions.Operator.MULTIPLY;
-import static tessera.formats.expressions.Operator.POWER;
 import static tessera.formats.expressions.Operator.SUM;
 
 import java.util.ArrayList;
@@ -31,7 +26,10 @@ import tessera.graph.formula.Node.Source;
 final class Plan {
   /** How a message's value becomes that of each edge. */
   enum Route {
-    /** By {@code sendAlong}, which multiplies it by the weight if the graph has weights. */
+    /**
+     * By {@code sendAlong}, which multiplies that of a minimum or maximum by the weight if the
+     * graph has weights.
+     */
     ALONG,
     /** It is computed for each edge. */
     EACH_EDGE
@@ -40,7 +38,6 @@ final class Plan {
   /**
    * One message, which has a table of its name.
    *
-   * @param value a sum's is in units of the power of two that is next above its magnitude
    * @param magnitude of all that the edges carry for a sum
    */
   record Message(String name, Operator merge, Route route, Node value, Optional<Node> magnitude) {}
@@ -58,6 +55,7 @@ final class Plan {
       List<Node> all = new ArrayList<>(stored.values());
       all.addAll(carried.values());
       messages.forEach(message -> all.add(message.value));
+      messages.forEach(message -> message.magnitude.ifPresent(all::add));
       return all;
     }
   }
@@ -109,10 +107,9 @@ final class Plan {
             (name, text) -> {
               sent.put(name, sending.upTo(Extent.EDGE).number("send", text));
               arrived.put(
-                  name.equals(Iteration.UNNAMED) ? name : "received." + name,
-                  received(name, given.mergeOf(name)));
+                  name.equals(Iteration.UNNAMED) ? name : "received." + name, received(name));
               if (given.send().size() == 1) {
-                arrived.put(Iteration.UNNAMED, received(name, given.mergeOf(name)));
+                arrived.put(Iteration.UNNAMED, received(name));
               }
             });
     Binder receiving = plain.with(arrived).with(before);
@@ -163,28 +160,20 @@ final class Plan {
                         && node.dependsOn(Source.RECEIVED));
   }
 
-  private Node received(String name, Operator merge) {
-    Node merged = formulas.variable(Source.RECEIVED, name);
-    return merge == SUM ? formulas.call(MULTIPLY, merged, lastUnit(name)) : merged;
+  private Node received(String name) {
+    return formulas.variable(Source.RECEIVED, name);
   }
 
-  private Node lastUnit(String name) {
-    return formulas.variable(Source.CARRIED, "unit of " + name);
-  }
-
-  private Message message(String name, Operator merge, Node ofEdge) {
-    Optional<Node> ofSource = weighted ? withoutFactorOfWeight(ofEdge) : Optional.of(ofEdge);
-    Route route = ofSource.isPresent() ? Route.ALONG : Route.EACH_EDGE;
-    Node value = ofSource.orElse(ofEdge);
+  private Message message(String name, Operator merge, Node value) {
     if (merge != SUM) {
-      return new Message(name, merge, route, value, Optional.empty());
+      Optional<Node> ofSource = weighted ? factorOfWeight(value) : Optional.of(value);
+      Route route = ofSource.isPresent() ? Route.ALONG : Route.EACH_EDGE;
+      return new Message(name, merge, route, ofSource.orElse(value), Optional.empty());
     }
-    Source edges = weighted && route == Route.ALONG ? Source.OUT_WEIGHT : Source.OUT_DEGREE;
+    boolean ofEdge = value.extent == Extent.EDGE;
     Node amount =
-        value.extent == Extent.EDGE
-            ? value
-            : formulas.call(MULTIPLY, value, formulas.variable(edges));
-    sentTotals.put(formulas.total(SUM, received(name, merge)), formulas.sumOverSources(amount));
+        ofEdge ? value : formulas.call(MULTIPLY, value, formulas.variable(Source.OUT_DEGREE));
+    sentTotals.put(formulas.total(SUM, received(name)), formulas.sumOverSources(amount));
     // Terms of 0 cost nothing, and most messages are never negative.
     Node negative =
         formulas.sumOverSources(formulas.call(Operator.LEAST, amount, formulas.literal(0)));
@@ -193,33 +182,21 @@ final class Plan {
             ADD,
             formulas.sumOverSources(amount),
             formulas.call(MULTIPLY, negative, formulas.literal(-2)));
-    Node positive = formulas.call(GREATEST, magnitude, formulas.literal(Double.MIN_NORMAL));
-    Node unit =
-        formulas.call(
-            POWER, formulas.literal(2), formulas.call(CEIL, formulas.call(LOG2, positive)));
-    carried.put(lastUnit(name), unit);
-    Node inUnits = formulas.call(MULTIPLY, value, formulas.call(DIVIDE, formulas.literal(1), unit));
-    if (edges == Source.OUT_WEIGHT) {
-      // No magnitude bounds the value of a source whose edges all weigh 0.
-      inUnits = formulas.call(Operator.IF, formulas.variable(edges), inUnits, formulas.literal(0));
-    }
-    return new Message(name, merge, route, inUnits, Optional.of(magnitude));
+    return new Message(
+        name, merge, ofEdge ? Route.EACH_EDGE : Route.ALONG, value, Optional.of(magnitude));
   }
 
-  /** What an edge's weight must be multiplied by to give this node, if it is such a product. */
-  private Optional<Node> withoutFactorOfWeight(Node node) {
+  /**
+   * What an edge's weight must be multiplied by to give this node, if that is its last operation.
+   * Any other order of operations would round differently.
+   */
+  private Optional<Node> factorOfWeight(Node node) {
     if (node.is(Source.WEIGHT)) {
       return Optional.of(formulas.literal(1));
-    } else if (node.extent == Extent.EDGE && node.kind instanceof Node.Call(Operator operator)) {
-      Node left = node.operands.getFirst();
-      Node right = node.operands.getLast();
-      if ((operator == MULTIPLY || operator == DIVIDE) && right.extent != Extent.EDGE) {
-        return withoutFactorOfWeight(left).map(rest -> formulas.call(operator, rest, right));
-      } else if (operator == MULTIPLY && left.extent != Extent.EDGE) {
-        return withoutFactorOfWeight(right).map(rest -> formulas.call(operator, left, rest));
-      }
     }
-    return Optional.empty();
+    return node.kind.equals(new Node.Call(MULTIPLY)) && node.operands.contains(weight)
+        ? node.operands.stream().filter(each -> each.extent != Extent.EDGE).findFirst()
+        : Optional.empty();
   }
 
   /** A carried variable in place of a total, if that can be computed before the round. */
