@@ -87,7 +87,8 @@ public interface Partition {
 
   /**
    * Removes all the entries that this partition of a table had before this round, even if the table
-   * is kept. This round's writes still apply.
+   * is kept. This round's writes still apply. A {@link State} is dropped at once: the next {@link
+   * #get(State)} makes a new value, whose changes are kept.
    */
   void clear(Table table);
 }

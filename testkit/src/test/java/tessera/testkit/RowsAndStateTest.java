@@ -147,6 +147,20 @@ class RowsAndStateTest {
   }
 
   @Test
+  void changesAfterAClearAreKept() {
+    play(
+        tables -> {
+          State<List<Integer>> seen =
+              tables.state("seen", Codec.listOf(Codec.INT), _ -> new ArrayList<>());
+          return (partition, round) -> {
+            assertThat(partition.get(seen)).isEqualTo(round == 0 ? List.of() : List.of(round - 1));
+            partition.clear(seen);
+            partition.get(seen).add(round);
+          };
+        });
+  }
+
+  @Test
   void stateThatCannotBeEncodedFailsTheJob() {
     Codec<Long> broken =
         Codec.of(

@@ -27,7 +27,6 @@ public final class StatePartition<T> implements TablePartition {
   /** How many marks there have been since a kernel last had the value. */
   private int marks;
 
-  private boolean clearing;
   private volatile long encodedBytes;
 
   StatePartition(State<T> state) {
@@ -57,17 +56,13 @@ public final class StatePartition<T> implements TablePartition {
 
   @Override
   public void clear() {
-    clearing = true;
+    value = null;
+    saved = false;
+    marks = 0;
   }
 
   @Override
   public boolean commit() {
-    if (clearing) {
-      value = null;
-      saved = false;
-      marks = 0;
-    }
-    clearing = false;
     return true;
   }
 
@@ -132,7 +127,6 @@ public final class StatePartition<T> implements TablePartition {
     boolean unchanged = age < marks;
     marks = 0;
     saved = false;
-    clearing = false;
     return unchanged;
   }
 }
