@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Codec;
 import tessera.api.Job;
 import tessera.api.Merge;
 import tessera.api.Options;
@@ -24,6 +25,7 @@ import tessera.api.ServedTable;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.components.WeakComponents;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -63,6 +65,45 @@ class KeptGraphsTest {
       graphs.partitions += 3;
       assertThat(graphs.export("result")).as(job).isEqualTo(expected);
     }
+  }
+
+  @Test
+  void columnHasTheLinesFromBeforeAndAfterABuild() {
+    keep(false);
+    Job job =
+        (tables, options) -> {
+          Graph links =
+              Graph.declare(tables, "links", GraphInput.from(options, GraphInput.Use.FOLLOW));
+          WeakComponents components = WeakComponents.declare(tables, links);
+          Output output = tables.output();
+          var write =
+              tables.kernel(
+                  "write",
+                  Codec.BOOLEAN,
+                  (partition, sinks) ->
+                      partition
+                          .of(links)
+                          .forEachVertex(
+                              page -> {
+                                if (sinks == (page.outDegree() == 0)) {
+                                  partition
+                                      .of(output)
+                                      .add(page.id())
+                                      .add(page.outDegree())
+                                      .endLine();
+                                }
+                              }));
+          return controller -> {
+            controller.pass(write, true);
+            components.run(controller);
+            controller.pass(write, false);
+          };
+        };
+    graphs.cluster.offer("degrees", () -> job);
+
+    Map<String, String> lines = graphs.outputOf("degrees --graph web --into degree");
+
+    assertThat(graphs.export("degree")).isEqualTo(lines);
   }
 
   @ParameterizedTest

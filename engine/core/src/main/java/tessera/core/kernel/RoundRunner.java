@@ -133,6 +133,7 @@ public final class RoundRunner {
     var next = new RoundRunner(job, placement, worker, loaded, parts, published, kept, built);
     next.shared.putAll(shared);
     next.kernelMicros.putAll(kernelMicros);
+    job.keeping().ifPresent(_ -> next.keeper().takeOver(keeper()));
     built.attached(input, fresh, next.tables, partitions);
     return next;
   }

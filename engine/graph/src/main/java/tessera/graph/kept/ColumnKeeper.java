@@ -59,6 +59,11 @@ final class ColumnKeeper implements Keeper {
   }
 
   @Override
+  public void takeOver(Keeper earlier) {
+    byPartition.putAll(((ColumnKeeper) earlier).byPartition);
+  }
+
+  @Override
   public Map<String, String> pieces() {
     KeepStep.Pieces all = new KeepStep.Pieces(Map.of());
     for (Written written : byPartition.values()) {

@@ -41,6 +41,9 @@ public interface Keeper {
     throw new IllegalStateException("the job saves no column");
   }
 
+  /** Goes on from the lines of the keeper that this one replaces within an epoch. */
+  default void takeOver(Keeper earlier) {}
+
   /** The type of each piece by its name, or nothing if this worker cannot tell. */
   Map<String, String> pieces();
 
