@@ -28,6 +28,7 @@ import tessera.graph.BuiltGraph.Edges;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.GraphInput.Use;
+import tessera.graph.Neighbours;
 import tessera.graph.components.WeakComponents;
 import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
@@ -38,6 +39,28 @@ class BuiltGraphTest {
   private static final int STEPS = 5;
 
   private record Edge(long source, long target, double weight) {}
+
+  @Test
+  void anEmptyGraphHasNoNeighboursToGather(JobTester tester) {
+    Job job =
+        (tables, _) -> {
+          BuiltGraph built = BuiltGraph.declare(tables, "g", Edges.of(Use.FOLLOW));
+          Neighbours neighbours = Neighbours.declare(tables, built.graph());
+          LongTable degrees = tables.longs("degrees", built.graph().vertices(), Merge.sum());
+          var count =
+              tables.kernel(
+                  "count",
+                  partition ->
+                      neighbours.gather(
+                          partition, degrees, (vertex, _, n) -> vertex.update(degrees, n)));
+          return controller -> {
+            controller.round(count);
+            built.build(controller);
+            controller.round(count);
+          };
+        };
+    assertThat(tester.crashRuns(0).run(() -> job).rounds()).isEqualTo(2);
+  }
 
   @Test
   void aGraphThatIsContractedInALoopSendsAlongItsLatestEdgesThroughCrashes(JobTester tester) {

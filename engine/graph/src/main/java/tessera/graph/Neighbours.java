@@ -264,13 +264,16 @@ public final class Neighbours {
             greatestDegree = Math.max(greatestDegree, (int) vertex.outDegree());
             edgesLeft += vertex.outDegree();
           });
+      if (view.size() == 0) {
+        return;
+      }
       ScratchSpace storage = (ScratchSpace) view;
       int maxEdges =
           Math.clamp(storage.bufferBytes() / INDEXED_EDGE_BYTES, EDGES_PER_BATCH, 1 << 28);
       int size = view.size();
       // A partition has every vertex in one range of ids.
-      long firstId = size == 0 ? 0 : view.idAt(0);
-      long span = size == 0 ? 0 : view.idAt(size - 1) - firstId;
+      long firstId = view.idAt(0);
+      long span = view.idAt(size - 1) - firstId;
       Graph.EdgeVisitor add =
           (target, _) -> {
             if (length == 0) {
