@@ -111,7 +111,7 @@ class LeidenTest {
 
   @Test
   void weightsOfAnyMagnitudeDecideAndThoseOfZeroJoinNothing(JobTester tester) {
-    for (String unit : List.of("e-300", "", "e300")) {
+    for (String unit : List.of("e-320", "e-300", "", "e300")) {
       String square = "1 2 9U\n2 3 1U\n3 4 9U\n4 1 1U\n5 1 0\n6 6 1U\n".replace("U", unit);
       assertThat(
               tester

@@ -148,15 +148,14 @@ public final class Communities {
     return result;
   }
 
-  /** The power of two that weights are multiplied by before they are rounded. */
+  /** The power of two that weights are twice multiplied by before they are rounded. */
   private double scale(Controller controller) {
     double total = controller.get(weight).orElseThrow().value();
     if (total >= Double.MAX_VALUE) {
       throw new BadInputException(
           "the edges' weights add up to more than a double holds; scale them down");
     }
-    return Math.scalb(
-        1.0, Math.min(Double.MAX_EXPONENT, WEIGHT_BITS - 1 - Math.getExponent(total)));
+    return Math.scalb(1.0, (WEIGHT_BITS - Math.getExponent(total)) >> 1);
   }
 
   /** Changes nothing if single vertices gain next to nothing on the last iteration. */

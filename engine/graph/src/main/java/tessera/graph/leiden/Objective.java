@@ -5,11 +5,12 @@ package tessera.graph.leiden;
  * of the edges that leave each.
  *
  * @param volume that of the whole graph
- * @param scale how many units a weight of 1 has in this level's graph
+ * @param scale the square root of how many units a weight of 1 has in this level's graph, since a
+ *     double may not hold that number
  */
 record Objective(double resolution, long volume, double scale) {
   double unitsOf(double weight) {
-    return Math.rint(weight * scale);
+    return Math.rint(weight * scale * scale);
   }
 
   /** What a vertex adds by being with others, to which its edges have so much weight. */

@@ -29,7 +29,7 @@ final class Volumes {
     double volume = 0;
     boolean linked = false;
     for (int edge = batch.start(row); edge < batch.start(row + 1); edge++) {
-      double units = Math.rint(batch.weights()[edge] * scale);
+      double units = Math.rint(batch.weights()[edge] * scale * scale);
       volume += units;
       linked |= units > 0 && batch.targets()[edge] != id;
     }
