@@ -1,5 +1,9 @@
 package tessera.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -52,6 +56,11 @@ public record Output(
     return name.contains(".");
   }
 
+  /** The format that its text must fit: its own, or {@link Format#BINARY} if it has no files. */
+  public Format limitingFormat() {
+    return location.isEmpty() ? Format.BINARY : format;
+  }
+
   /** How the names of its files begin. */
   public String partPrefix() {
     return name.isEmpty() ? "part-" : name + "-part-";
@@ -80,6 +89,32 @@ public record Output(
       options.describe("--output-format", "The format of the parts; text by default.");
       String name = options.choice("--output-format", "text", "tsv", "parquet").orElse("text");
       return valueOf(name.toUpperCase(Locale.ROOT));
+    }
+
+    /**
+     * Throws {@link BadRecordException} if it cannot hold a text id. For a parser of records, so
+     * that the job does not fail at its end.
+     */
+    public void requireId(byte[] text, int start, int end) {
+      if (this == BINARY) {
+        return;
+      }
+      if (this == PARQUET) {
+        try {
+          UTF_8.newDecoder().decode(ByteBuffer.wrap(text, start, end - start));
+          return;
+        } catch (CharacterCodingException e) {
+          throw new BadRecordException(
+              "ids in UTF-8, as Parquet output needs (--output-format tsv holds any bytes)");
+        }
+      }
+      for (int at = start; at < end; at++) {
+        if (text[at] == '\n' || text[at] == '\r' || (text[at] == '\t' && this == TSV)) {
+          throw new BadRecordException(
+              "ids without a %s, which the output cannot show (--output-format parquet can)"
+                  .formatted(text[at] == '\t' ? "tab" : "line break"));
+        }
+      }
     }
 
     /** How the names of part files end. */

@@ -85,7 +85,7 @@ public record Points(
   }
 
   private static Output.Format formatOf(Output output) {
-    return output.location().isEmpty() ? Output.Format.BINARY : output.format();
+    return output.limitingFormat();
   }
 
   private static Points declare(

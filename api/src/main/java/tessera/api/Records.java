@@ -76,12 +76,53 @@ public record Records<T>(int index, String name, Source<T> source)
    *     result must depend on the record alone. It rejects one by throwing {@link
    *     BadRecordException} or {@link NumberFormatException}
    * @param codec how records are kept; empty if each visit reads the files
+   * @param prose see {@link #asProse}
    */
   public record Source<T>(
-      FileInput files, List<String> columns, Function<Fields, T> parser, Optional<Codec<T>> codec) {
+      FileInput files,
+      List<String> columns,
+      Function<Fields, T> parser,
+      Optional<Codec<T>> codec,
+      Optional<Quotes> prose) {
+    /** One that is not prose. */
+    public Source(
+        FileInput files,
+        List<String> columns,
+        Function<Fields, T> parser,
+        Optional<Codec<T>> codec) {
+      this(files, columns, parser, codec, Optional.empty());
+    }
+
+    /**
+     * The same, for records that hold whole texts. Spaces then never separate fields, and a file
+     * that lacks a column is refused.
+     */
+    public Source<T> asProse(Quotes quotes) {
+      return new Source<>(files, columns, parser, codec, Optional.of(quotes));
+    }
+
     /** The same, parsed before the program starts and kept encoded, in memory or in local files. */
     public Source<T> cached(Codec<T> codec) {
-      return new Source<>(files, columns, parser, Optional.of(codec));
+      return new Source<>(files, columns, parser, Optional.of(codec), prose);
+    }
+  }
+
+  /** What a quote means in tab-separated text that is not read as CSV. */
+  public enum Quotes {
+    /** It is a character like any other. */
+    LITERAL,
+
+    /**
+     * It may hide a tab or a line break, as pandas writes them. So a field that opens a quote and
+     * never closes it fails the job, with the advice to add {@code --csv} or {@code
+     * --literal-quotes}.
+     */
+    UNKNOWN;
+
+    /** Reads {@code --literal-quotes}. */
+    public static Quotes from(Options options) {
+      options.describe("--literal-quotes", "In TSV, a quote is a character like any other.");
+      return options.flag("--literal-quotes") ? LITERAL : UNKNOWN;
     }
   }
 

@@ -128,6 +128,71 @@ class DedupTest {
         .hasMessageContaining("--ids text");
   }
 
+  @Test
+  void spacesNeverCutATextShort(JobTester tester) {
+    tester.crashRuns(0).file("part-0", "1\tthe cat sat\n2\tthe dog ran\n3\tThe cat sat.\n");
+    assertThat(tester.run(Dedup::new, "--input=part-0", "--columns=0,1").lines())
+        .containsExactly("1 1", "2 2", "3 1");
+    tester.file("words", "1 the cat sat\n2 the dog ran\n");
+    assertThatThrownBy(() -> tester.run(Dedup::new, "--input=words", "--columns=0,1"))
+        .hasMessageContaining("spaces cannot separate");
+  }
+
+  @Test
+  void quotedLineBreakBetweenTabsIsRefusedUntilAnOptionSaysWhatQuotesMean(JobTester tester) {
+    tester.crashRuns(0).file("d.tsv", "a\t\"one\ntwo\tthree\"\nb\t\"one\nfour\tfive\"\n");
+    assertThatThrownBy(() -> tester.run(Dedup::new, "--input=d.tsv", "--ids=text"))
+        .hasMessageContainingAll("--csv", "--literal-quotes");
+    assertThat(
+            tester
+                .run(Dedup::new, "--input=d.tsv", "--ids=text", "--csv", "--separator=tab")
+                .lines())
+        .containsExactly("a a", "b b");
+    assertThat(tester.run(Dedup::new, "--input=d.tsv", "--ids=text", "--literal-quotes").lines())
+        .containsExactly("a a", "b a", "four four", "two two");
+  }
+
+  @Test
+  void fileWithoutTheColumnOfTextsIsRefused(JobTester tester) {
+    tester.crashRuns(0).file("in/1.jsonl", "{\"id\": 1, \"text\": \"one\"}\n");
+    tester.file("in/2.jsonl", "{\"id\": 2, \"body\": \"two\"}\n{\"id\": 3, \"body\": \"three\"}\n");
+    assertThatThrownBy(() -> tester.run(Dedup::new, "--input=in"))
+        .hasMessageContainingAll("2.jsonl", "text");
+  }
+
+  @Test
+  void caseAndPunctuationCountInNoScript(JobTester tester) {
+    List<String> pairs =
+        List.of(
+            "ο δρόμος της πόλης", "Ο ΔΡΌΜΟΣ ΤΗΣ ΠΌΛΗΣ",
+            "die große Straße", "DIE GROSSE STRAẞE",
+            "ılık bir gün", "ILIK BİR GÜN",
+            "ジョン・スミス", "ジョン スミス",
+            "မင်္ဂလာပါ။ နေကောင်းလား။", "မင်္ဂလာပါ နေကောင်းလား",
+            "សួស្តី។ អរគុណ។", "សួស្តី អរគុណ");
+    StringBuilder texts = new StringBuilder();
+    List<String> expected = new ArrayList<>();
+    for (int id = 0; id < pairs.size(); id++) {
+      texts.append(id).append('\t').append(pairs.get(id)).append('\n');
+      expected.add(id + " " + (id & ~1));
+    }
+    tester.crashRuns(0).file("d.tsv", texts.toString());
+    assertThat(tester.run(Dedup::new, "--input=d.tsv").lines())
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void idThatTheOutputCannotHoldIsABadRecord(JobTester tester) {
+    tester
+        .crashRuns(0)
+        .file("d.jsonl", "{\"id\": \"a\", \"text\": \"x\"}\n{\"id\": \"b\\n\", \"text\": \"x\"}\n");
+    assertThatThrownBy(() -> tester.run(Dedup::new, "--input=d.jsonl", "--ids=text"))
+        .hasMessageContainingAll("d.jsonl", "line break");
+    assertThat(
+            tester.run(Dedup::new, "--input=d.jsonl", "--ids=text", "--max-bad-records=1").lines())
+        .containsExactly("a a");
+  }
+
   private static List<String> words(Random random) {
     return random
         .ints((long) (30 * Math.pow(20, random.nextDouble())), 0, 5000)

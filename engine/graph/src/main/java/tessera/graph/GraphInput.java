@@ -390,13 +390,28 @@ public record GraphInput(
    * then a bad record of the input, and does not fail the job after its last round.
    */
   public GraphInput writtenTo(Output output) {
-    Output.Format format = output.location().isEmpty() ? Output.Format.BINARY : output.format();
-    return with(undirected, weighted, use, edgeOptions.withOutputFormat(format));
+    return with(undirected, weighted, use, edgeOptions.withOutputFormat(output.limitingFormat()));
   }
 
-  /** For the engine: as the release that had these rules read it. */
+  /**
+   * For the engine: as the release that had these rules read it. If its job has an option that only
+   * later releases read here, such as {@code --reverse}, that is the job's own.
+   */
   public GraphInput under(InputRules rules) {
-    return with(undirected, weighted, use, edgeOptions.under(rules));
+    if (!rules.isEarlier()) {
+      return this;
+    }
+    return new GraphInput(
+        files.withSyntax(new FileInput.Syntax("", "", files.syntax().headerLine())),
+        vertices,
+        vertexColumn,
+        undirected,
+        weighted,
+        use,
+        ids,
+        edgeOptions.under(rules).withLinks(LinkRules.NONE),
+        new Changes(changes.paths, changes.removed),
+        kept);
   }
 
   /** Where the edges are, for messages. */

@@ -46,7 +46,9 @@ public final class Dedup implements Job {
         Records.declare(
             tables,
             "documents",
-            Records.columns(files, List.of("id", "text"), fields -> new Document(fields, kind)));
+            Records.columns(
+                    files, List.of("id", "text"), fields -> new Document(fields, kind, output))
+                .asProse(Records.Quotes.from(options)));
     var similar = new SimilarPairs(tables, BY_READER, options.number("--similarity", 0.1, 1, 0.8));
     WeakComponents components = WeakComponents.declare(tables, similar.pairs.graph());
     IdMail ids = IdMail.declare(tables, "ids", BY_READER, text ? 6 : 1);

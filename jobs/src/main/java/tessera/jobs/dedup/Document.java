@@ -16,8 +16,11 @@ final class Document {
   final ByteSlice text;
 
   /** A null text is an empty one. */
-  Document(Fields fields, GraphInput.Ids ids) {
+  Document(Fields fields, GraphInput.Ids ids, Output output) {
     id = ids == GraphInput.Ids.TEXT ? copyOf(fields.getBytes(0)) : numberOf(fields);
+    if (ids == GraphInput.Ids.TEXT) {
+      output.limitingFormat().requireId(id, 0, id.length);
+    }
     text = fields.isNull(1) ? new ByteSlice() : fields.getBytes(1);
     if (id.length == 0) {
       throw new BadRecordException("a document's id is empty");

@@ -1,18 +1,27 @@
 package tessera.jobs.dedup;
 
+import java.util.Locale;
+import java.util.stream.IntStream;
 import tessera.api.ByteSlice;
 import tessera.api.KeyHash;
 import tessera.api.Partitioner;
 
 /**
  * The hashes of a text's runs of consecutive words. A word is a run of letters, digits and marks,
- * in lower case. In scripts that put no spaces between words, each character is one.
+ * with its case folded. In scripts that put no spaces between words, each character is one.
  */
 final class Shingles {
   private static final long ODD = 0x9e3779b97f4a7c15L;
 
   /** Each ASCII letter or digit in lower case, and 0 for the others. */
   private static final byte[] ASCII = new byte[128];
+
+  /** The folded case of each character of the alphabets. */
+  private static final int[][] FOLDED =
+      IntStream.range(0, 0x2000).mapToObj(Shingles::fold).toArray(int[][]::new);
+
+  /** It does not count after an i, where it is what the lower case of a Turkish İ leaves. */
+  private static final int DOT_ABOVE = 0x307;
 
   static {
     for (int each = 0; each < ASCII.length; each++) {
@@ -90,20 +99,35 @@ final class Shingles {
     if (bytes < 2 || bytes > 4 || at < from + bytes) {
       word = word * ODD + (utf8[from] & 0xff);
       return from + 1;
+    } else if (!isPartOfWord(point)) {
+      endWord();
     } else if (standsAlone(point)) {
       endWord();
       words[count++] = point;
-    } else if (isPartOfWord(point)) {
-      word = word * ODD + Character.toLowerCase(point);
-    } else {
-      endWord();
+    } else if (point != DOT_ABOVE || word == 0 || (utf8[from - 1] | 0x20) != 'i') {
+      for (int letter : point < FOLDED.length ? FOLDED[point] : fold(point)) {
+        word = word * ODD + letter;
+      }
     }
     return at;
+  }
+
+  /** Through upper case, which makes ß and ss the same, and both sigmas, and every Turkish i. */
+  private static int[] fold(int point) {
+    int lower = Character.toLowerCase(point);
+    return Character.isLowerCase(lower)
+        ? Character.toString(lower)
+            .toUpperCase(Locale.ROOT)
+            .codePoints()
+            .map(Character::toLowerCase)
+            .toArray()
+        : new int[] {lower};
   }
 
   private static boolean isPartOfWord(int point) {
     int type = Character.getType(point);
     return Character.isLetterOrDigit(point)
+        || Character.isIdeographic(point)
         || type == Character.NON_SPACING_MARK
         || type == Character.COMBINING_SPACING_MARK;
   }

@@ -2,10 +2,13 @@ package tessera.formats.parsed;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.api.Fields;
 import tessera.api.Records;
 import tessera.formats.records.BatchFields;
 import tessera.formats.records.RecordBatch;
@@ -20,6 +23,7 @@ class ParsingSink<T> implements RecordSink {
   private final Runnable beforeBatch;
   private final Consumer<? super T> visitor;
   private RecordForm.Header header = new RecordForm.Header("", List.of());
+  private boolean refusesOpenQuotes;
 
   ParsingSink(Records.Source<T> source, Runnable beforeBatch, Consumer<? super T> visitor) {
     this.source = source;
@@ -41,7 +45,12 @@ class ParsingSink<T> implements RecordSink {
 
   @Override
   public List<String> optionalColumns(Schema.Format format) {
-    return namedColumns();
+    return hasProse() ? List.of() : namedColumns();
+  }
+
+  @Override
+  public boolean hasProse() {
+    return source.prose().isPresent();
   }
 
   List<String> namedColumns() {
@@ -51,6 +60,9 @@ class ParsingSink<T> implements RecordSink {
   @Override
   public Selection select(Schema schema) {
     List<Integer> columns = choose(schema);
+    refusesOpenQuotes =
+        schema.format() == Schema.Format.TEXT
+            && source.prose().equals(Optional.of(Records.Quotes.UNKNOWN));
     for (int column : columns) {
       ValueType type = schema.typeOf(column);
       if (type == ValueType.NESTED || type == ValueType.OTHER || type == ValueType.TIME) {
@@ -114,6 +126,9 @@ class ParsingSink<T> implements RecordSink {
       fields.moveTo(record);
       T parsed;
       try {
+        if (refusesOpenQuotes) {
+          refuseOpenQuotes(fields);
+        }
         parsed = source.parser().apply(fields);
       } catch (BadRecordException e) {
         batch.reject(record, fields.lastColumn(), String.valueOf(e.getMessage()));
@@ -130,6 +145,24 @@ class ParsingSink<T> implements RecordSink {
             e);
       }
       visitor.accept(parsed);
+    }
+  }
+
+  /** To skip the record would not do, as the rest of its text would pass for other records. */
+  private static void refuseOpenQuotes(Fields fields) {
+    for (int column = 0; column < fields.size(); column++) {
+      ByteSlice text = fields.isNull(column) ? new ByteSlice() : fields.getBytes(column);
+      if (text.length() > 0
+          && text.array()[text.offset()] == '"'
+          && !fields
+              .getString(column)
+              .substring(1)
+              .replace("\"\"", "")
+              .replace("\\\"", "")
+              .contains("\"")) {
+        throw new BadInputException(
+            "a field opens a quote and does not close it; add --csv --separator tab if quotes enclose tabs and line breaks, as from pandas, or else --literal-quotes");
+      }
     }
   }
 }

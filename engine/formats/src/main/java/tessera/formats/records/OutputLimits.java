@@ -1,9 +1,5 @@
 package tessera.formats.records;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import tessera.api.BadRecordException;
 import tessera.api.Output;
 import tessera.protocol.encoding.Bytes;
@@ -17,26 +13,8 @@ public final class OutputLimits {
 
   /** Throws {@link BadRecordException} if the format cannot hold the id. */
   public static void require(Output.Format format, byte[] text, int start, int end) {
-    if (format == Output.Format.BINARY || isPrintableAscii(text, start, end)) {
-      return;
-    }
-    if (format == Output.Format.PARQUET) {
-      try {
-        UTF_8.newDecoder().decode(ByteBuffer.wrap(text, start, end - start));
-        return;
-      } catch (CharacterCodingException _) {
-        throw new BadRecordException(
-            "ids in UTF-8, as Parquet output needs (--output-format tsv holds any bytes)");
-      }
-    }
-    for (int at = start; at < end; at++) {
-      if (text[at] == '\n'
-          || text[at] == '\r'
-          || (text[at] == '\t' && format == Output.Format.TSV)) {
-        throw new BadRecordException(
-            "ids without a %s, which the output cannot show (--output-format parquet can)"
-                .formatted(text[at] == '\t' ? "tab" : "line break"));
-      }
+    if (format != Output.Format.BINARY && !isPrintableAscii(text, start, end)) {
+      format.requireId(text, start, end);
     }
   }
 

@@ -106,6 +106,11 @@ public interface RecordSink {
     return false;
   }
 
+  /** Whether fields hold whole texts, so that spaces cannot separate them. */
+  default boolean hasProse() {
+    return false;
+  }
+
   /** Whether spaces next to a tab belong to the field, as in what a job wrote. */
   default boolean keepsSpaces() {
     return false;

@@ -51,7 +51,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     String givenComment = settings.syntax().comment();
     int comment =
         !givenComment.isEmpty() ? givenComment.charAt(0) : format.csv() ? NO_COMMENT : '#';
-    char usual = format.csv() ? ',' : format.namedTsv() ? '\t' : ' ';
+    char usual = format.csv() ? ',' : format.namedTsv() || sink.hasProse() ? '\t' : ' ';
     if (input.rules.isEarlier()) {
       return new TextDialect(
           format.csv() ? InputKind.CSV : InputKind.TEXT, usual, comment, true, false);
@@ -82,7 +82,15 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     }
     boolean blank = separator == ' ' || separator == '\t';
     boolean quoted = !sink.keepsSpaces() && isQuoted(lines, settings);
-    if (blank && !quoted && !settings.csv() && !(format.csv() && separator == '\t')) {
+    boolean lacksTabs = !lines.isEmpty() && lines.stream().noneMatch(line -> line.contains("\t"));
+    if (sink.hasProse()
+        && (separator == ' ' || (blank && lacksTabs))
+        && !quoted
+        && !settings.csv()) {
+      throw new BadInputException(
+          input.split.location()
+              + ": spaces cannot separate fields that hold texts; put tabs between them, or add --csv if the texts are in quotes");
+    } else if (blank && !quoted && !settings.csv() && !(format.csv() && separator == '\t')) {
       return new TextDialect(
           InputKind.TEXT, separator, comment == NO_COMMENT ? '#' : comment, false, false);
     } else if (blank && given.isEmpty()) {
