@@ -1,6 +1,7 @@
 package tessera.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -12,15 +13,21 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.zip.CRC32;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.job.Arguments;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.InputRules;
+import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.EdgeSurvey;
+import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
+import tessera.formats.records.RecordFiles;
 
 /** Reads a whole input, with each edge as a line of text that tests can compare. */
 final class Read {
@@ -80,6 +87,46 @@ final class Read {
       summary = summary.with(source.readText(split, Columns.WEIGHTED_LINKS, sink));
     }
     return new Result(lines, summary);
+  }
+
+  /**
+   * The graph of text ids that these options give: its pages, and its links as {@code
+   * source>target}.
+   */
+  static Set<String> graph(Object location, String... options) throws IOException {
+    LinkRules rules = LinkRules.from(new Arguments(List.of(options), "/"));
+    EdgeOptions how = EdgeOptions.NONE.withLinks(rules);
+    EdgeReader reader = Storage.links(Storage.files(), how);
+    List<Split> splits = reader.split(input(location, options), 1 << 13);
+    new EdgeSurvey(new RecordFiles(Storage.files()), how, Columns.LINKS, true).run(splits, _ -> {});
+    Set<String> graph = new TreeSet<>();
+    for (Split split : splits) {
+      var _ =
+          reader.readText(
+              split,
+              Columns.LINKS,
+              edges -> {
+                for (int i = 0; i < edges.count(); i++) {
+                  String from =
+                      new String(
+                          edges.bytes(),
+                          edges.sourceStarts[i],
+                          edges.sourceEnds[i] - edges.sourceStarts[i],
+                          UTF_8);
+                  graph.add(from);
+                  if (edges.hasTarget(i)) {
+                    String to =
+                        new String(
+                            edges.bytes(),
+                            edges.targetStarts[i],
+                            edges.targetEnds[i] - edges.targetStarts[i],
+                            UTF_8);
+                    graph.addAll(List.of(to, from + ">" + to));
+                  }
+                }
+              });
+    }
+    return graph;
   }
 
   /** Writes the file that Hadoop's local file system keeps beside this one. */

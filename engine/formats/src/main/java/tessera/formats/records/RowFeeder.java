@@ -12,7 +12,7 @@ public final class RowFeeder {
     /** Of a list, how many elements it has, or -1 if it is null. */
     int length();
 
-    /** Puts its value, or that of an element of its list, into a batch. */
+    /** Puts its value, or that of an element which its list has, into a batch. */
     void put(int element, RecordBatch batch, RecordBatch.Column into, int index);
   }
 
@@ -36,7 +36,9 @@ public final class RowFeeder {
     for (int column : selected) {
       Schema.Field field = table.schema().field(column);
       cells.add(field.origin() == Schema.Origin.FILE ? cellOf.apply(column) : null);
-      list = sink.explodesLists() && !field.list().isEmpty() ? cells.getLast() : list;
+      if (sink.explodesLists() && !field.list().isEmpty() && cells.getLast() != null) {
+        list = cells.getLast();
+      }
     }
     batch.exploded = list != null;
   }
@@ -76,6 +78,8 @@ public final class RowFeeder {
       }
     } else if (element > 0 && record > 0 && field.list().isEmpty()) {
       into.repeat(record);
+    } else if (!field.list().isEmpty() && element >= cell.length()) {
+      into.missing[record] = true;
     } else {
       cell.put(element, batch, into, record);
     }
