@@ -112,6 +112,36 @@ class LinkRulesTest {
             "--distinct removed %,d links".formatted(latest.size() - clean.size()));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      2027-01-05T10:00:00+0200 | 2027-01-05T09:00:00-0130
+      2027-01-05 10:00:00.5 +0200 | 2027-01-05 09:00:00+00
+      Wed, 06 Jan 2027 10:00:00 GMT | Mon, 11 Jan 2027 10:00:00 GMT
+      2027/1/9 9:00 | 2027/1/10 8:00
+      """)
+  void timesCompareAsTimesHoweverTheyAreWritten(String earlier, String later) {
+    tester
+        .file("log.csv", "src,dst,at\n1,2,\"%s\"\n1,3,\"%s\"\n".formatted(earlier, later))
+        .file("clean", "1 3\n");
+
+    assertSame(
+        rank("--input=log.csv --header --columns=src,dst --latest-by=at"), rank("--input=clean"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "12/31/2026, 01/02/2027",
+    "Jan 5 2027, Feb 5 2027",
+    "2027-11-07 01:30 PDT, 2027-11-07 01:10 PST"
+  })
+  void timesWhoseOrderIsUnclearAreRefused(String earlier, String later) {
+    assertThatThrownBy(() -> timesCompareAsTimesHoweverTheyAreWritten(earlier, later))
+        .hasMessageContaining("whose order is not clear");
+  }
+
   @Test
   void aLatestRecordMayLeaveOutItsWeight() {
     tester.file("log", "src dst day weight\n1 2 5 3\n1 3 6\n").file("clean", "1 3\n");

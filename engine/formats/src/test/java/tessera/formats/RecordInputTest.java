@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -100,5 +102,32 @@ class RecordInputTest {
     assertThatThrownBy(() -> workers.load(Optional.of(loaded), 0, 0))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("the input changed");
+  }
+
+  @Test
+  void listsMayFirstShowLateInAFileOfJson() throws IOException {
+    Path file =
+        Files.writeString(
+            input.resolve("late.jsonl"),
+            "{\"id\":1}\n".repeat(100)
+                + "{\"id\":2,\"v\":[1,2.5],\"links\":[{\"text\":\"a\"},{}]}\n");
+    List<String> seen = new ArrayList<>();
+    Records.Source<Integer> source =
+        Records.columns(
+            FileInput.of(file.toString()),
+            List.of("id", "v", "links.text"),
+            row -> {
+              if (!row.isNull(1)) {
+                seen.add(Arrays.toString(row.getDoubles(1)) + row.getList(2).size());
+              }
+              return 0;
+            });
+    Records<Integer> records = new Records<>(0, "late", source.cached(Codec.INT));
+
+    new InlineWorkers<>(
+            () -> new RecordTable<>(records, Storage.files(), InlineWorkers.localFiles()), 1)
+        .load(Optional.empty(), 0);
+
+    assertThat(seen).containsExactly("[1.0, 2.5]2");
   }
 }

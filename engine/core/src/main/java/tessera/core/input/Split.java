@@ -12,6 +12,8 @@ import tessera.api.FileInput;
  * @param version the file's version when it was split
  * @param hosts names and addresses of the machines that hold it, if the store knows
  * @param settings how to read it. Its locations are left out, since splits are sent to workers
+ * @param list a column that is a list in the input as a whole, which one file may not show; or
+ *     empty
  */
 public record Split(
     String location,
@@ -21,7 +23,20 @@ public record Split(
     String version,
     List<String> hosts,
     FileInput settings,
-    Optional<TablePart> part) {
+    Optional<TablePart> part,
+    String list) {
+  /** With no list. */
+  public Split(
+      String location,
+      long start,
+      long end,
+      long bytes,
+      String version,
+      List<String> hosts,
+      FileInput settings,
+      Optional<TablePart> part) {
+    this(location, start, end, bytes, version, hosts, settings, part, "");
+  }
 
   /** Of a file that is no part of a table. */
   public Split(
@@ -41,13 +56,17 @@ public record Split(
 
   /** As it is sent to a worker. */
   Split forReader() {
-    return new Split(location, start, end, bytes, version, List.of(), settings, part);
+    return new Split(location, start, end, bytes, version, List.of(), settings, part, list);
   }
 
   /** The same, to be read as CSV when and how another input is. */
   public Split withCsvOptionsOf(FileInput other) {
     FileInput its = settings.withSyntaxOf(other);
-    return new Split(location, start, end, bytes, version, hosts, its, part);
+    return new Split(location, start, end, bytes, version, hosts, its, part, list);
+  }
+
+  public Split withList(String column) {
+    return new Split(location, start, end, bytes, version, hosts, settings, part, column);
   }
 
   /** With the default settings. */

@@ -283,7 +283,7 @@ record ColumnChoice(
   /** A row's one list is that of its targets. */
   private void checkList(int column, String targets) {
     String list = schema.field(column).list();
-    if (!list.isEmpty() && !list.equals(targets)) {
+    if (!list.isEmpty() && !list.equalsIgnoreCase(targets)) {
       throw refusal(
           "\"%s\" is a list, but only the targets may be, with other fields of their structs; found %s"
               .formatted(schema.nameOf(column), schema));

@@ -13,6 +13,9 @@ import tessera.formats.generate.Recipes;
 import tessera.formats.records.FormatOption;
 import tessera.formats.records.InputKind;
 import tessera.formats.records.RecordFiles;
+import tessera.formats.records.RecordSink;
+import tessera.formats.records.Schema;
+import tessera.formats.records.TableCheck;
 import tessera.formats.records.TableLog;
 
 /** Edges from the records of files, and from generated graphs. */
@@ -35,11 +38,12 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
     }
     if (!files.isEmpty()) {
       splits.addAll(
-          records.split(
-              input.withLocations(files),
-              query(Optional.empty()),
-              targetBytes,
-              /* mayBeEmpty= */ false));
+          withListOfLinks(
+              records.split(
+                  input.withLocations(files),
+                  query(Optional.empty()),
+                  targetBytes,
+                  /* mayBeEmpty= */ false)));
     }
     return splits;
   }
@@ -47,6 +51,31 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
   @Override
   public List<Split> splitAdded(FileInput table, long since, long targetBytes) throws IOException {
     return records.split(table, query(Optional.of(since)), targetBytes, /* mayBeEmpty= */ true);
+  }
+
+  /**
+   * Settles for the whole input which list holds the targets, if a rule reads a column that may lie
+   * within it. The rule then means the same in a file of JSON that does not show the list.
+   */
+  private List<Split> withListOfLinks(List<Split> splits) throws IOException {
+    Split first = splits.getFirst();
+    String target = first.settings().columns().stream().skip(1).findFirst().orElse("");
+    int dot = target.indexOf('.');
+    if (dot < 0
+        || records.files().rules().isEarlier()
+        || options.filterColumns().stream()
+            .noneMatch(column -> Schema.isWithin(column, target.substring(0, dot)))
+        || splits.stream().allMatch(split -> split.location().endsWith(".parquet"))) {
+      return splits;
+    }
+    String list =
+        TableCheck.listOf(records, splits, target, sampleOf(first))
+            .orElse(target.substring(0, target.lastIndexOf('.')));
+    return splits.stream().map(split -> split.withList(list)).toList();
+  }
+
+  private RecordSink sampleOf(Split split) {
+    return new EdgeRecords.TextIds(split, Columns.LINKS, options, Hindsight.NONE, _ -> {});
   }
 
   private TableLog.Query query(Optional<Long> since) {
@@ -101,11 +130,6 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
     List<Split> files = splits.stream().filter(each -> !Recipes.isRecipe(each.location())).toList();
     Stream<Split> generated = splits.stream().filter(each -> Recipes.isRecipe(each.location()));
     return generated.mapToLong(split -> split.end() - split.start()).sum()
-        + records.estimateRecords(
-            files,
-            split ->
-                Optional.of(
-                    new EdgeRecords.TextIds(
-                        split, Columns.LINKS, options, Hindsight.NONE, _ -> {})));
+        + records.estimateRecords(files, split -> Optional.of(sampleOf(split)));
   }
 }

@@ -142,7 +142,7 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
     List<Integer> columns = selection.columns();
     if (kind.areEdges() && !options.links().reading().columns().isEmpty()) {
-      recordRules = new RecordRules(options.links().reading(), schema, columns, hindsight);
+      recordRules = new RecordRules(options.links().reading(), schema, selection, hindsight);
     }
     names = options.filters().isEmpty() ? names : columns.stream().map(schema::nameOf).toList();
     chosen.accept(choice);

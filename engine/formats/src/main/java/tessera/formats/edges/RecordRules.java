@@ -3,18 +3,22 @@ package tessera.formats.edges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Term;
+import tessera.formats.expressions.Untyped;
 import tessera.formats.expressions.Values;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.Schema;
+import tessera.formats.records.Selection;
+import tessera.formats.records.ValueType;
 
 /** Applies {@code --where} and {@code --latest-by} to the records of one split. */
 final class RecordRules {
   private final Schema schema;
-  private final List<Integer> selected;
+  private final Selection selection;
   private final Hindsight hindsight;
   private final List<Term> ofRecord = new ArrayList<>();
 
@@ -30,9 +34,9 @@ final class RecordRules {
   /** The batch's column that was read last, whose value an error shows. */
   int lastColumn;
 
-  RecordRules(LinkRules.Reading rules, Schema schema, List<Integer> selected, Hindsight hindsight) {
+  RecordRules(LinkRules.Reading rules, Schema schema, Selection selection, Hindsight hindsight) {
     this.schema = schema;
-    this.selected = selected;
+    this.selection = selection;
     this.hindsight = hindsight;
     for (Expression condition : rules.where().stream().flatMap(Expression::conjuncts).toList()) {
       try {
@@ -97,10 +101,30 @@ final class RecordRules {
   }
 
   private Term column(String name) {
-    int column = selected.indexOf(schema.resolve("--where", name));
+    int inFile = schema.resolve("--where", name);
+    int column = selection.columns().indexOf(inFile);
+    Function<String, Object> meaning =
+        meaningOfText(schema.field(inFile), column < selection.textColumns());
     return record -> {
       lastColumn = column;
-      return Objects.requireNonNull(batch).valueAt(column, record);
+      Object value = Objects.requireNonNull(batch).valueAt(column, record);
+      return value == null
+              || !(value instanceof String
+                  || schema.field(inFile).origin() == Schema.Origin.DIRECTORY)
+          ? value
+          : meaning.apply(value.toString());
+    };
+  }
+
+  /** A batch has text where a file has no types, and for any id that is wanted as text. */
+  private Function<String, Object> meaningOfText(Schema.Field field, boolean isTextId) {
+    if (field.origin() == Schema.Origin.DIRECTORY) {
+      return text -> new Untyped(text, field.element() != ValueType.TEXT);
+    }
+    return switch (schema.format()) {
+      case TEXT, CSV -> text -> isTextId ? text : new Untyped(text, /* isLiteral= */ false);
+      case JSON -> Untyped::ifTime;
+      case PARQUET -> text -> field.element().isNumber() ? Values.number(text) : text;
     };
   }
 }

@@ -1,7 +1,10 @@
 package tessera.formats.expressions;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -58,17 +61,26 @@ public sealed interface Expression {
 
   /** The columns that it names. */
   default Stream<String> columns() {
-    return switch (this) {
-      case Name name -> Stream.of(name.column);
-      case Constant _ -> Stream.empty();
-      case Call call -> call.operands.stream().flatMap(Expression::columns);
-    };
+    return partsWithin(_ -> true)
+        .flatMap(part -> part instanceof Name name ? Stream.of(name.column) : Stream.empty());
   }
 
   /** The conditions that AND joins at its top. */
   default Stream<Expression> conjuncts() {
-    return this instanceof Call call && call.operator == Operator.AND
-        ? call.operands.stream().flatMap(Expression::conjuncts)
-        : Stream.of(this);
+    return partsWithin(operator -> operator == Operator.AND);
+  }
+
+  /** What remains, from left to right, when calls of these operators are taken apart. */
+  private Stream<Expression> partsWithin(Predicate<Operator> operators) {
+    Stream.Builder<Expression> parts = Stream.builder();
+    for (Deque<Expression> rest = new ArrayDeque<>(List.of(this)); !rest.isEmpty(); ) {
+      Expression next = rest.pop();
+      if (next instanceof Call call && operators.test(call.operator)) {
+        call.operands.reversed().forEach(rest::push);
+      } else {
+        parts.add(next);
+      }
+    }
+    return parts.build();
   }
 }

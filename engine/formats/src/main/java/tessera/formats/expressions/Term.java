@@ -1,5 +1,7 @@
 package tessera.formats.expressions;
 
+import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -18,8 +20,13 @@ public interface Term {
     return switch (expression) {
       case Expression.Name name -> columns.apply(name.column());
       case Expression.Constant constant -> _ -> constant.value();
-      case Expression.Call call ->
-          of(call.operator(), call.operands().stream().map(each -> of(each, columns)).toList());
+      case Expression.Call call -> {
+        List<Term> operands = new ArrayList<>();
+        for (Expression operand : call.operands()) {
+          operands.add(of(operand, columns));
+        }
+        yield of(call.operator(), operands);
+      }
     };
   }
 
@@ -58,12 +65,12 @@ public interface Term {
   private static Object apply(Operator operator, Object a, Object b) {
     return switch (operator) {
       case NOT -> !Values.truth(a);
-      case EQUAL -> Values.compare(a, b) == 0;
-      case NOT_EQUAL -> Values.compare(a, b) != 0;
-      case LESS_THAN -> Values.compare(a, b) < 0;
-      case LESS_THAN_OR_EQUAL -> Values.compare(a, b) <= 0;
-      case GREATER_THAN -> Values.compare(a, b) > 0;
-      case GREATER_THAN_OR_EQUAL -> Values.compare(a, b) >= 0;
+      case EQUAL -> Values.order(a, b) == 0;
+      case NOT_EQUAL -> Values.order(a, b) != 0;
+      case LESS_THAN -> Values.order(a, b) < 0;
+      case LESS_THAN_OR_EQUAL -> Values.order(a, b) <= 0;
+      case GREATER_THAN -> Values.order(a, b) > 0;
+      case GREATER_THAN_OR_EQUAL -> Values.order(a, b) >= 0;
       case LEAST -> Values.compare(a, b) <= 0 ? a : b;
       case GREATEST -> Values.compare(a, b) >= 0 ? a : b;
       case LIKE -> isLike(a.toString(), b.toString());
@@ -80,6 +87,9 @@ public interface Term {
   /** Whole numbers and decimals stay exact where they can, so that large ids lose no digits. */
   private static Number calculate(Operator operator, Number a, Number b) {
     boolean exact = !(a instanceof Double || b instanceof Double);
+    if (exact && (a instanceof Float || b instanceof Float)) {
+      return calculate(operator, (double) a.floatValue(), (double) b.floatValue()).floatValue();
+    }
     double x = a.doubleValue();
     double y = b.doubleValue();
     if (y == 0 && (operator == Operator.DIVIDE || operator == Operator.MOD)) {
@@ -91,6 +101,9 @@ public interface Term {
       case MULTIPLY -> exact ? Values.exact(a).multiply(Values.exact(b)) : x * y;
       case MOD -> exact ? Values.exact(a).remainder(Values.exact(b)) : x % y;
       case ABS -> exact ? Values.exact(a).abs() : Math.abs(x);
+      case FLOOR -> exact ? Values.exact(a).setScale(0, RoundingMode.FLOOR) : Math.floor(x);
+      case CEIL -> exact ? Values.exact(a).setScale(0, RoundingMode.CEILING) : Math.ceil(x);
+      case ROUND -> exact ? Values.exact(a).setScale(0, RoundingMode.HALF_EVEN) : Math.rint(x);
       default -> Arithmetic.of(operator).applyAsDouble(x, y);
     };
   }

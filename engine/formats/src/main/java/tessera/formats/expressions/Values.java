@@ -1,12 +1,8 @@
 package tessera.formats.expressions;
 
 import java.math.BigDecimal;
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.OffsetDateTime;
-import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -15,13 +11,13 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 
 /**
- * A value is null, a Boolean, a String, an Instant or a number: a Long, a Double or a BigDecimal.
- * Text is read as whatever it is used as, since CSV has no other type.
+ * A value is null, a Boolean, a String, an Instant, {@link Untyped}, or a number: a Long, a Float,
+ * a Double or a BigDecimal. Text is read as whatever it is used as.
  */
 public final class Values {
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
-  private static final Pattern DATE = Pattern.compile("\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:.*)?");
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?inf(inity)?|nan");
 
   /** What is known of a value before it is computed. */
   public enum Type {
@@ -41,7 +37,10 @@ public final class Values {
      * Throws {@link Expression.Mistake} unless the expression is sound, and may be of this type.
      */
     public void require(Expression expression, Function<String, Type> columns) {
-      Type found = typeOf(expression, columns);
+      require(expression, typeOf(expression, columns));
+    }
+
+    private void require(Expression expression, Type found) {
       boolean fits = found == this || found == ANY || this == ANY || found == TEXT;
       if (expression instanceof Expression.Constant(String text, int _)
           && this != ANY
@@ -54,7 +53,7 @@ public final class Values {
       }
     }
 
-    private static Type of(@Nullable Object value) {
+    static Type of(@Nullable Object value) {
       return switch (value) {
         case null -> ANY;
         case Boolean _ -> BOOLEAN;
@@ -78,15 +77,20 @@ public final class Values {
           Type.BOOLEAN.require(all.getFirst(), columns);
         }
         List<Expression> operands = all.subList(operator == Operator.IF ? 1 : 0, all.size());
+        List<Type> types = new ArrayList<>();
+        for (Expression operand : operands) {
+          types.add(typeOf(operand, columns));
+        }
         Type common =
             operator.takes != Type.ANY
                 ? operator.takes
-                : operands.stream()
-                    .map(each -> typeOf(each, columns))
+                : types.stream()
                     .filter(type -> type != Type.TEXT && type != Type.ANY)
                     .findFirst()
                     .orElse(Type.ANY);
-        operands.forEach(each -> common.require(each, columns));
+        for (int at = 0; at < types.size(); at++) {
+          common.require(operands.get(at), types.get(at));
+        }
         yield operator.gives == Type.ANY ? common : operator.gives;
       }
     };
@@ -101,7 +105,7 @@ public final class Values {
       return truth(bare);
     }
     try {
-      return DATE.matcher(bare).matches() ? time(bare) : text;
+      return Times.mayBeTime(bare) ? time(bare) : text;
     } catch (BadRecordException _) {
       return text;
     }
@@ -116,15 +120,49 @@ public final class Values {
         return Long.compare(x, y);
       }
       // Adding zero turns -0.0 into 0.0.
-      return a instanceof Double || b instanceof Double
-          ? Double.compare(a.doubleValue() + 0.0, b.doubleValue() + 0.0)
+      if (a instanceof Double || b instanceof Double) {
+        return Double.compare(a.doubleValue() + 0.0, b.doubleValue() + 0.0);
+      }
+      return a instanceof Float || b instanceof Float
+          ? Float.compare(a.floatValue() + 0f, b.floatValue() + 0f)
           : exact(a).compareTo(exact(b));
     } else if (left instanceof Instant || right instanceof Instant) {
       return time(left).compareTo(time(right));
+    } else if (left instanceof Boolean || right instanceof Boolean) {
+      return Boolean.compare(truth(left), truth(right));
+    } else if (left instanceof Untyped field) {
+      return field.compareWith(right);
     }
-    return left instanceof String a && right instanceof String b
-        ? a.compareTo(b)
-        : Boolean.compare(truth(left), truth(right));
+    return right instanceof Untyped field
+        ? -field.compareWith(left)
+        : compareText(left.toString(), right.toString());
+  }
+
+  /** As {@link #compare}, but NaN if that is one of two numbers, since it has no order. */
+  static double order(Object left, Object right) {
+    if (!(left instanceof Number || right instanceof Number)) {
+      return compare(left, right);
+    }
+    Number a = number(left);
+    Number b = number(right);
+    return Double.isNaN(a.doubleValue()) || Double.isNaN(b.doubleValue())
+        ? Double.NaN
+        : compare(a, b);
+  }
+
+  /** By code points, which is the order of UTF-8. */
+  static int compareText(String left, String right) {
+    for (int at = 0; at < Math.min(left.length(), right.length()); at++) {
+      if (left.charAt(at) != right.charAt(at)) {
+        return left.codePointAt(at) - right.codePointAt(at);
+      }
+    }
+    return left.length() - right.length();
+  }
+
+  /** A Double for a Float, since one column may be stored as either in different files. */
+  public static @Nullable Object widened(@Nullable Object value) {
+    return value instanceof Float narrow ? Double.valueOf(narrow.doubleValue()) : value;
   }
 
   static BigDecimal exact(Number number) {
@@ -136,8 +174,9 @@ public final class Values {
     if (value instanceof Number number) {
       return number;
     }
+    String text = value.toString().strip();
     try {
-      BigDecimal exact = new BigDecimal(value.toString().strip());
+      BigDecimal exact = new BigDecimal(text);
       if (exact.scale() == 0 && exact.precision() < 19) {
         return exact.longValue();
       } else if (Math.abs((long) exact.scale()) > 100) {
@@ -145,28 +184,18 @@ public final class Values {
       }
       return exact;
     } catch (NumberFormatException _) {
-      throw new BadRecordException("a number");
+      if (!NOT_FINITE.matcher(text).matches()) {
+        throw new BadRecordException("a number");
+      }
+      return text.equalsIgnoreCase("nan")
+          ? Double.NaN
+          : text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
     }
   }
 
   /** The value as a time. One that names no zone is in UTC, and a date is its midnight. */
   public static Instant time(Object value) {
-    if (value instanceof Instant instant) {
-      return instant;
-    }
-    String text = value.toString().strip();
-    try {
-      if (text.length() <= 10) {
-        return LocalDate.parse(text).atStartOfDay().toInstant(ZoneOffset.UTC);
-      }
-      String clock = text.substring(11).replace(" ", "").replace("UTC", "Z");
-      String iso = text.substring(0, 10) + 'T' + clock;
-      return clock.endsWith("Z") || clock.contains("+") || clock.contains("-")
-          ? OffsetDateTime.parse(iso).toInstant()
-          : LocalDateTime.parse(iso).toInstant(ZoneOffset.UTC);
-    } catch (DateTimeException _) {
-      throw new BadRecordException("a time such as 2027-01-31 23:59:00");
-    }
+    return value instanceof Instant instant ? instant : Times.parse(value.toString());
   }
 
   /** The value as true or false. */

@@ -10,9 +10,11 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 import tessera.formats.records.BadRecordLog;
@@ -40,27 +42,40 @@ final class JsonLineParser implements LineParser {
 
   private static final int NULL = -2;
 
-  /** A name on the way to a wanted column. Names match in any case. */
+  /**
+   * A name on the way to a wanted column. It matches in any case, unless its object has it exactly,
+   * or the file has two such columns.
+   */
   private static final class Member {
-    final Map<String, Member> members = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    final Map<String, Member> members = new HashMap<>();
+    final Map<String, Member> inAnyCase = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     @Nullable Values values;
   }
 
   /** What one line has of one column: for each element of its list, a range of {@link #text}. */
   private static final class Values {
     int[] ranges = new int[16];
+    boolean[] literal = new boolean[8];
     int count;
     boolean inList;
 
-    void set(int element, int start, int end) {
+    /** Unlike {@link #inList}, false for a null in place of the list. */
+    boolean hasList;
+
+    /** Whether no line so far has shown if it is a list. */
+    boolean isOpen;
+
+    void set(int element, int start, int end, boolean isLiteral) {
       if (2 * element >= ranges.length) {
         ranges = Arrays.copyOf(ranges, 4 * element);
+        literal = Arrays.copyOf(literal, 2 * element);
       }
       for (; count <= element; count++) {
         ranges[2 * count] = ABSENT;
       }
       ranges[2 * element] = start;
       ranges[2 * element + 1] = end;
+      literal[element] = isLiteral;
     }
 
     int start(int element) {
@@ -73,9 +88,16 @@ final class JsonLineParser implements LineParser {
   private final List<Integer> selected;
   private final boolean explodes;
   private final BadRecordLog log;
-  private final RecordBatch batch;
+  private final RecordSink sink;
+  private final List<ValueType> types = new ArrayList<>();
+  private RecordBatch batch;
   private final Member root = new Member();
   private final Values[] columns;
+
+  // The line that is being read.
+  private byte[] source = {};
+  private int lineStart;
+  private int lineEnd;
 
   /** The wanted values of the line, without quotes or escapes. */
   private byte[] text = new byte[256];
@@ -99,22 +121,47 @@ final class JsonLineParser implements LineParser {
     selected = selection.columns();
     explodes = sink.explodesLists();
     columns = new Values[selected.size()];
-    List<ValueType> types = new ArrayList<>();
+    this.sink = sink;
     for (int at = 0; at < columns.length; at++) {
       Schema.Field field = table.schema().field(selected.get(at));
       columns[at] = new Values();
+      columns[at].isOpen = !explodes && field.list().isEmpty() && !isScalar(at);
       types.add(!explodes && field.type().isList() ? field.type() : ValueType.TEXT);
       if (field.origin() != Schema.Origin.DIRECTORY) {
-        // A dot in a name may be the member's own, or lead into an object.
-        root.members.computeIfAbsent(field.name(), _ -> new Member()).values = columns[at];
-        Member member = root;
-        for (String name : field.name().split("\\.", -1)) {
-          member = member.members.computeIfAbsent(name, _ -> new Member());
-        }
-        member.values = columns[at];
+        addMember(field.name()).values = columns[at];
       }
     }
     batch = new RecordBatch(types, log, sink);
+  }
+
+  /** Each dot in the name may be a member's own, or lead into an object. */
+  private Member addMember(String column) {
+    List<String> names = List.of(column.split("\\.", -1));
+    List<Member> path = new ArrayList<>(List.of(root));
+    for (int end = 1; end <= names.size(); end++) {
+      String whole = String.join(".", names.subList(0, end));
+      boolean anyCase =
+          table
+                  .schema()
+                  .all()
+                  .filter(field -> field.name().equalsIgnoreCase(whole))
+                  .map(Schema.Field::name)
+                  .distinct()
+                  .count()
+              < 2;
+      Member member =
+          (anyCase ? path.getLast().inAnyCase : path.getLast().members)
+              .getOrDefault(names.get(end - 1), new Member());
+      for (int start = 0; start < end; start++) {
+        String name = String.join(".", names.subList(start, end));
+        path.get(start).members.put(name, member);
+        if (anyCase) {
+          path.get(start).inAnyCase.put(name, member);
+        }
+      }
+      path.add(member);
+    }
+    return path.getLast();
   }
 
   @Override
@@ -140,12 +187,16 @@ final class JsonLineParser implements LineParser {
 
   /** Returns false for a blank line. */
   private boolean readLine(byte[] lines, int start, int end) {
+    source = lines;
+    lineStart = start;
+    lineEnd = end;
     textBytes = 0;
     list = null;
     elements = 0;
     for (Values column : columns) {
       column.count = 0;
       column.inList = false;
+      column.hasList = false;
     }
     try (JsonParser json = factory.createParser(lines, start, end - start)) {
       JsonToken first = json.nextToken();
@@ -170,28 +221,60 @@ final class JsonLineParser implements LineParser {
     if (token == JsonToken.START_ARRAY) {
       readList(json, member, element);
     } else if (token == JsonToken.START_OBJECT && member.values == null) {
-      while (json.nextToken() == JsonToken.FIELD_NAME) {
-        Member inner = member.members.get(json.currentName());
-        json.nextToken();
-        if (inner == null) {
-          json.skipChildren();
-        } else {
-          readValue(json, inner, element);
-        }
-      }
+      readObject(json, member, element);
     } else if (token == JsonToken.START_OBJECT) {
       throw new BadRecordException(
           "a value, and not an object (name its member, as in outlinks.url)");
     } else if (member.values != null) {
       int start = token == JsonToken.VALUE_NULL ? NULL : append(json);
       member.values.inList = element >= 0;
-      member.values.set(Math.max(element, 0), start, textBytes);
+      member.values.set(Math.max(element, 0), start, textBytes, token != JsonToken.VALUE_STRING);
     } else if (token != JsonToken.VALUE_NULL) {
       throw new BadRecordException("an object");
     } else if (element < 0) {
       // A null in place of a list of objects.
-      markEmpty(member);
+      forEachColumn(member, values -> values.inList = true);
     }
+  }
+
+  private void readObject(JsonParser json, Member member, int element) throws IOException {
+    int start = lineStart + (int) Math.max(0, json.currentTokenLocation().getByteOffset());
+    Map<Member, String> spellings = null;
+    while (json.nextToken() == JsonToken.FIELD_NAME) {
+      String name = json.currentName();
+      Member inner = member.members.get(name);
+      Member alike = inner == null ? member.inAnyCase.get(name) : null;
+      if (alike != null) {
+        spellings = spellings == null ? spellingsIn(start, member) : spellings;
+        inner = name.equals(spellings.get(alike)) ? alike : null;
+      }
+      json.nextToken();
+      if (inner == null) {
+        json.skipChildren();
+      } else {
+        readValue(json, inner, element);
+      }
+    }
+  }
+
+  /**
+   * Looks ahead in an object for the name that each member has: the exact one, or else the first.
+   */
+  private Map<Member, String> spellingsIn(int start, Member object) throws IOException {
+    Map<Member, String> spellings = new HashMap<>();
+    try (JsonParser json = factory.createParser(source, start, lineEnd - start)) {
+      json.nextToken();
+      while (json.nextToken() == JsonToken.FIELD_NAME) {
+        String name = json.currentName();
+        Member inner = object.inAnyCase.get(name);
+        if (inner != null && (object.members.containsKey(name) || !spellings.containsKey(inner))) {
+          spellings.put(inner, name);
+        }
+        json.nextToken();
+        json.skipChildren();
+      }
+    }
+    return spellings;
   }
 
   private void readList(JsonParser json, Member member, int element) throws IOException {
@@ -199,17 +282,37 @@ final class JsonLineParser implements LineParser {
       throw new BadRecordException("one list among the columns that are read");
     }
     list = member;
-    markEmpty(member);
     for (elements = 0; json.nextToken() != JsonToken.END_ARRAY; elements++) {
       readValue(json, member, elements);
     }
+    forEachColumn(
+        member,
+        values -> {
+          values.inList = true;
+          values.hasList = true;
+          if (!explodes && values.count < elements) {
+            values.set(elements - 1, ABSENT, 0, /* isLiteral= */ false);
+          }
+        });
   }
 
-  private static void markEmpty(Member member) {
+  private static void forEachColumn(Member member, Consumer<Values> action) {
     if (member.values != null) {
-      member.values.inList = true;
+      action.accept(member.values);
     }
-    member.members.values().forEach(JsonLineParser::markEmpty);
+    member.members.values().forEach(inner -> forEachColumn(inner, action));
+  }
+
+  /** A column that the first lines lack is a list if its first value is. */
+  private void settleLists() {
+    for (int at = 0; at < columns.length; at++) {
+      if (columns[at].isOpen && columns[at].hasList) {
+        batch.flush();
+        types.set(at, ValueType.LIST);
+        batch = new RecordBatch(types, log, sink);
+      }
+      columns[at].isOpen &= !columns[at].hasList && columns[at].start(0) < 0;
+    }
   }
 
   /** Returns where the value starts. */
@@ -236,6 +339,7 @@ final class JsonLineParser implements LineParser {
   }
 
   private void addRecords(byte[] lines, int start, int end, long position) {
+    settleLists();
     // Only the targets, which are the second column, make a row. No targets are an empty list.
     boolean isRow =
         explodes
@@ -288,7 +392,7 @@ final class JsonLineParser implements LineParser {
   private boolean isScalar(int at) {
     Schema.Field field = table.schema().field(selected.get(at));
     return field.list().isEmpty()
-        && field.element() != JsonRecords.ONLY_NULLS
+        && field.element() != ValueType.ONLY_NULLS
         && field.origin() != Schema.Origin.ABSENT;
   }
 
@@ -297,6 +401,7 @@ final class JsonLineParser implements LineParser {
       Values values, int element, RecordBatch.Column into, int index, int copy, int recordEnd) {
     int start = values.start(element);
     into.missing[index] = start < 0;
+    into.literal[index] = start >= 0 && values.literal[element];
     into.starts[index] = start == ABSENT ? recordEnd : copy + Math.max(start, 0);
     into.ends[index] = start < 0 ? into.starts[index] : copy + values.ranges[2 * element + 1];
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import tessera.api.BadInputException;
 import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.JsonLines;
@@ -25,8 +26,6 @@ import tessera.formats.records.ValueType;
  * are always read from their digits, so that none is lost to a double.
  */
 public final class JsonRecords implements JsonLines {
-  /** The type of a column that is null in all the first lines, as it is in Parquet. */
-  static final ValueType ONLY_NULLS = ValueType.INT32;
 
   /** Objects that are keyed by URLs would otherwise give a column for each. */
   private static final int MOST_COLUMNS = 1000;
@@ -41,27 +40,69 @@ public final class JsonRecords implements JsonLines {
     Map<String, Schema.Field> nested = new LinkedHashMap<>();
     boolean hasObject = false;
     for (byte[] line : lines) {
-      try (JsonParser json = factory.createParser(line)) {
-        if (json.nextToken() == JsonToken.START_OBJECT) {
-          noteMembers(json, "", "", top, nested);
-          hasObject |= json.nextToken() == null;
-        }
-      } catch (IOException _) {
-        // The split that has this line reports it.
-      }
+      Map<String, Schema.Field> ownTop = new LinkedHashMap<>();
+      Map<String, Schema.Field> ownNested = new LinkedHashMap<>();
+      hasObject |= noteLine(line, 0, line.length, ownTop, ownNested);
+      merge(ownTop, top);
+      merge(ownNested, nested);
     }
     if (!hasObject && lines.stream().anyMatch(line -> !new String(line, UTF_8).isBlank())) {
       throw new BadInputException(
           location
               + ": expected JSON lines, with one whole object on each; jq -c '.[]' makes them of an array");
     }
-    return new Schema(location, Schema.Format.JSON, settled(top), settled(nested));
+    return new Schema(
+        location,
+        Schema.Format.JSON,
+        settled(top, ValueType.TEXT),
+        settled(nested, ValueType.TEXT));
+  }
+
+  @Override
+  public List<Schema.Field> fieldsIn(byte[] text, int start, int end) {
+    Map<String, Schema.Field> fields = new LinkedHashMap<>();
+    var _ = noteLine(text, start, end, fields, fields);
+    return settled(fields, ValueType.ONLY_NULLS);
   }
 
   @Override
   public LineParser parser(
       TableColumns table, Selection selection, RecordSink sink, BadRecordLog log) {
     return new JsonLineParser(factory, table, selection, sink, log);
+  }
+
+  /** Returns whether the line is one whole object. If not, the split that has it reports that. */
+  private boolean noteLine(
+      byte[] text,
+      int start,
+      int end,
+      Map<String, Schema.Field> top,
+      Map<String, Schema.Field> nested) {
+    try (JsonParser json = factory.createParser(text, start, end - start)) {
+      if (json.nextToken() != JsonToken.START_OBJECT) {
+        return false;
+      }
+      noteMembers(json, "", "", top, nested);
+      return json.nextToken() == null;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Names that differ only in case are one column, unless a line has both. */
+  private static void merge(Map<String, Schema.Field> line, Map<String, Schema.Field> into) {
+    Map<String, String> others = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    into.keySet().stream()
+        .filter(name -> !line.containsKey(name))
+        .forEach(name -> others.putIfAbsent(name, name));
+    for (Schema.Field field : line.values()) {
+      String known = into.containsKey(field.name()) ? field.name() : others.remove(field.name());
+      if (known != null) {
+        note(into, new Schema.Field(known, field.element(), field.list()));
+      } else if (into.size() < MOST_COLUMNS) {
+        note(into, field);
+      }
+    }
   }
 
   private static void noteMembers(
@@ -108,9 +149,7 @@ public final class JsonRecords implements JsonLines {
   }
 
   private static void note(Map<String, Schema.Field> fields, Schema.Field field) {
-    if (fields.size() < MOST_COLUMNS || fields.containsKey(field.name())) {
-      fields.merge(field.name(), field, JsonRecords::widened);
-    }
+    fields.merge(field.name(), field, JsonRecords::widened);
   }
 
   private static Schema.Field widened(Schema.Field one, Schema.Field other) {
@@ -126,14 +165,15 @@ public final class JsonRecords implements JsonLines {
     return mixed ? other : one;
   }
 
-  private static List<Schema.Field> settled(Map<String, Schema.Field> fields) {
+  private static List<Schema.Field> settled(
+      Map<String, Schema.Field> fields, ValueType ofEmptyLists) {
     return fields.values().stream()
         .map(
             field ->
                 field.element() == ValueType.OTHER
                     ? new Schema.Field(
                         field.name(),
-                        field.list().isEmpty() ? ONLY_NULLS : ValueType.TEXT,
+                        field.list().isEmpty() ? ValueType.ONLY_NULLS : ofEmptyLists,
                         field.list())
                     : field)
         .toList();

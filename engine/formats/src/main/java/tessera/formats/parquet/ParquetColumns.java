@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -15,6 +14,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.ListLogicalTypeAnnotation
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.Type;
 import tessera.api.BadInputException;
+import tessera.core.input.Split;
 import tessera.core.input.TablePart;
 import tessera.formats.records.Schema;
 import tessera.formats.records.ValueType;
@@ -40,15 +40,42 @@ final class ParquetColumns {
   private final List<Column> nested = new ArrayList<>();
   private final Schema schema;
 
-  ParquetColumns(String location, MessageType all, Optional<TablePart> part) {
+  ParquetColumns(Split split, MessageType all) {
+    String location = split.location();
     this.all = all;
     if (all.getFields().isEmpty()) {
       throw new BadInputException(location + ": damaged Parquet file: it has no columns");
     }
     Column root = new Column(new Schema.Field("", ValueType.NESTED, ""), List.of(), 0, -1);
     all.getFields().forEach(field -> top.add(describe(field, field.getName(), root)));
-    part.ifPresent(this::takeColumnsOf);
+    split
+        .part()
+        .ifPresentOrElse(
+            this::takeColumnsOf, () -> split.settings().columns().forEach(this::addIfWithinNulls));
     schema = new Schema(location, Schema.Format.PARQUET, fieldsOf(top), fieldsOf(nested));
+  }
+
+  /**
+   * Arrow gives no type to lists that are all empty or null, so their elements may have any field.
+   */
+  private void addIfWithinNulls(String name) {
+    Stream.concat(top.stream(), nested.stream())
+        .filter(
+            outer ->
+                outer.field.encloses(name)
+                    && !outer.field.name().equalsIgnoreCase(name)
+                    && outer.field.element() == ValueType.ONLY_NULLS
+                    && leafOf(outer).getPrimitiveType().getLogicalTypeAnnotation()
+                        instanceof LogicalTypeAnnotation.UnknownLogicalTypeAnnotation)
+        .findFirst()
+        .map(
+            outer ->
+                new Schema.Field(
+                    name,
+                    ValueType.ONLY_NULLS,
+                    outer.field.list().isEmpty() ? outer.field.name() : outer.field.list(),
+                    Schema.Origin.ABSENT))
+        .ifPresent(field -> nested.add(new Column(field, List.of(), 0, -1)));
   }
 
   /** Gives the file the table's columns, under the names and in the order that they have now. */

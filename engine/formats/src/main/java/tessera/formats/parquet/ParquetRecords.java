@@ -273,8 +273,7 @@ public final class ParquetRecords implements RecordFormat {
   }
 
   private static ParquetColumns columnsOf(OpenSplit input, ParquetFileReader reader) {
-    return new ParquetColumns(
-        input.split.location(), reader.getFileMetaData().getSchema(), input.split.part());
+    return new ParquetColumns(input.split, reader.getFileMetaData().getSchema());
   }
 
   private static ParquetReadOptions.Builder options() {

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
@@ -171,7 +172,13 @@ public final class BatchFields implements Fields {
   @Override
   public double[] getDoubles(int column) {
     RecordBatch.Column values = present(column, "a list of numbers");
-    if (values.type != ValueType.NUMBER_LIST) {
+    if (values.type == ValueType.LIST && !batch.isOfParquet()) {
+      // The first lines of a file of JSON need not show what its lists hold.
+      Fields list = getList(column);
+      return IntStream.range(0, list.size())
+          .mapToDouble(at -> list.isNull(at) ? Double.NaN : list.getDouble(at))
+          .toArray();
+    } else if (values.type != ValueType.NUMBER_LIST) {
       throw expected("a Parquet list of numbers", column);
     }
     double[] numbers = new double[values.ends[record] - values.starts[record]];

@@ -16,6 +16,7 @@ import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.input.TablePart;
 import tessera.core.spi.FileStore;
+import tessera.formats.expressions.Values;
 
 /** Finds the rows of a split that its table has deleted. */
 public final class DeletedRows {
@@ -107,7 +108,7 @@ public final class DeletedRows {
                           column.starts[record],
                           column.ends[record] - column.starts[record],
                           ISO_8859_1)
-                      : batch.valueAt(at, record)));
+                      : Values.widened(batch.valueAt(at, record))));
         }
         visitor.accept(values, batch.position(record) - 1);
       }

@@ -21,6 +21,9 @@ public interface JsonLines {
   /** The columns that these lines have, and their types. */
   Schema schemaOf(String location, List<byte[]> lines);
 
+  /** All the fields of one line. */
+  List<Schema.Field> fieldsIn(byte[] text, int start, int end);
+
   LineParser parser(TableColumns table, Selection selection, RecordSink sink, BadRecordLog log);
 
   /** Goes by the start of the file, so that all its splits agree. */
@@ -43,6 +46,7 @@ public interface JsonLines {
         OptionalLibraries.instance(JsonLines.class, "tessera.formats.json.JsonRecords");
     TableColumns table =
         new TableColumns(json.schemaOf(input.split.location(), lines), input, sink);
-    return json.parser(table, sink.select(table.schema()), sink, log);
+    Selection selection = sink.select(table.schema());
+    return sink.jsonParser(json).orElseGet(() -> json.parser(table, selection, sink, log));
   }
 }

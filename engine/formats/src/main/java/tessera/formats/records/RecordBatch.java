@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
+import tessera.formats.expressions.Untyped;
 import tessera.formats.expressions.Values;
 
 /** Some records, by column. A format fills the same batch again and again, with no allocation. */
@@ -32,6 +33,9 @@ public final class RecordBatch {
     public int[] starts = {};
 
     public int[] ends = {};
+
+    /** For text, true if it spells another type, as a number in JSON does. */
+    public boolean[] literal = {};
 
     /** An unsigned 64-bit integer is given as its bits. */
     public long[] integers = {};
@@ -67,6 +71,16 @@ public final class RecordBatch {
       }
       long whole = integers[index];
       return type == ValueType.UINT64 && whole < 0 ? 0x1p64 + (double) whole : (double) whole;
+    }
+
+    /** Of a column of reals, in the precision in which it was stored. */
+    private Number real(int index) {
+      if (hasDecimals()) {
+        return decimals[index];
+      } else if (exactBelow <= 1L << Float.PRECISION) {
+        return (float) reals[index];
+      }
+      return reals[index];
     }
 
     boolean hasDecimals() {
@@ -130,6 +144,7 @@ public final class RecordBatch {
       if (type == ValueType.TEXT) {
         starts[record] = starts[record - 1];
         ends[record] = ends[record - 1];
+        literal[record] = literal[record - 1];
       } else if (type == ValueType.REAL) {
         reals[record] = reals[record - 1];
         if (hasDecimals()) {
@@ -149,6 +164,7 @@ public final class RecordBatch {
         missing = Arrays.copyOf(missing, capacity);
         starts = Arrays.copyOf(starts, type == ValueType.TEXT || type.isList() ? capacity : 0);
         ends = Arrays.copyOf(ends, starts.length);
+        literal = Arrays.copyOf(literal, starts.length);
         integers =
             Arrays.copyOf(integers, type.isInteger() || type == ValueType.BOOLEAN ? capacity : 0);
         reals = Arrays.copyOf(reals, type == ValueType.REAL ? capacity : 0);
@@ -225,12 +241,15 @@ public final class RecordBatch {
       return null;
     }
     return switch (values.type) {
-      case TEXT ->
-          new String(
-              bytes, values.starts[record], values.ends[record] - values.starts[record], UTF_8);
+      case TEXT -> {
+        String text =
+            new String(
+                bytes, values.starts[record], values.ends[record] - values.starts[record], UTF_8);
+        yield values.literal[record] ? new Untyped(text, /* isLiteral= */ true) : text;
+      }
       case TIME -> values.times[record];
       case BOOLEAN -> values.integers[record] != 0;
-      case REAL -> values.hasDecimals() ? values.decimals[record] : values.reals[record];
+      case REAL -> values.real(record);
       case UINT64 -> Values.number(values.numberAsText(record));
       default -> values.integers[record];
     };

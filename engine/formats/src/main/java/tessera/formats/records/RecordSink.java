@@ -164,6 +164,11 @@ public interface RecordSink {
     return Optional.empty();
   }
 
+  /** The same for JSON lines. */
+  default Optional<LineParser> jsonParser(JsonLines json) {
+    return Optional.empty();
+  }
+
   /**
    * Options of the sink's own that might get a bad line accepted, given the line as it is shown.
    */

@@ -7,6 +7,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
@@ -98,7 +99,12 @@ public final class SavedBatches {
       types.add(readType(in));
     }
     RecordBatch open =
-        Optional.ofNullable(batch).orElseGet(() -> new RecordBatch(types, log, sink));
+        Optional.ofNullable(batch)
+            .filter(
+                last ->
+                    IntStream.range(0, types.size())
+                        .allMatch(at -> last.column(at).type == types.get(at)))
+            .orElseGet(() -> new RecordBatch(types, log, sink));
     batch = open;
     elements = new int[types.size()];
     try {

@@ -45,6 +45,11 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
       this(name, element, list, Origin.FILE);
     }
 
+    /** Whether a name is this field's, or that of a field within it. */
+    public boolean encloses(String column) {
+      return isWithin(column, name);
+    }
+
     public ValueType type() {
       if (list.isEmpty()
           || element == ValueType.NESTED
@@ -54,6 +59,16 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
       }
       return element.isNumber() ? ValueType.NUMBER_LIST : ValueType.LIST;
     }
+  }
+
+  /** Whether a name is the other, or that of a field within it. */
+  public static boolean isWithin(String column, String outer) {
+    return (column + ".").regionMatches(true, 0, outer + ".", 0, outer.length() + 1);
+  }
+
+  /** In the order of their numbers. */
+  public Stream<Field> all() {
+    return Stream.concat(fields.stream(), nested.stream());
   }
 
   /** By its number. */
@@ -149,7 +164,7 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
   @Override
   public String toString() {
     return Printable.of(
-        Stream.concat(fields.stream(), nested.stream())
+        all()
             .filter(field -> field.origin != Origin.ABSENT)
             .map(field -> field.name + (format == Format.PARQUET ? " (" + field.type() + ")" : ""))
             .collect(Collectors.joining(", ", "the columns ", "")));

@@ -2,8 +2,11 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -15,42 +18,90 @@ public final class TableCheck {
 
   /**
    * Throws if no file has one of these columns. A file that lacks one reads it as null, so a
-   * misspelt name would otherwise go unnoticed. A column is usually in the first file or, if it is
-   * new, in the last.
+   * misspelt name would otherwise go unnoticed. Lists that are all empty may have any field.
    */
   public static void requireColumns(
       RecordFiles files, List<Split> splits, List<String> columns, RecordSink reader)
       throws IOException {
-    List<Split> order =
-        Stream.concat(splits.stream().limit(1), splits.reversed().stream()).distinct().toList();
-    Finder finder = new Finder(columns, reader);
-    for (int at = 0; at < order.size() && !finder.unseen.isEmpty(); at++) {
-      files.sample(List.of(order.get(at)), finder);
+    List<String> unseen =
+        new ArrayList<>(columns.stream().filter(name -> !name.matches("[0-9]+")).toList());
+    if (unseen.isEmpty()) {
+      return;
     }
-    if (!finder.unseen.isEmpty() && finder.first != null) {
+    Map<String, Boolean> inEmptyLists = new HashMap<>();
+    Search search =
+        new Search(
+            reader,
+            field -> {
+              unseen.removeIf(field.name()::equalsIgnoreCase);
+              unseen.stream()
+                  .filter(name -> !field.list().isEmpty() && field.encloses(name))
+                  .forEach(
+                      name ->
+                          inEmptyLists.merge(
+                              name, field.element() == ValueType.ONLY_NULLS, Boolean::logicalAnd));
+              return unseen.isEmpty();
+            });
+    search.run(files, splits);
+    unseen.removeIf(name -> inEmptyLists.getOrDefault(name, false));
+    if (!search.ended && !unseen.isEmpty() && search.first != null) {
       throw new BadInputException(
           "%s: no file of the input has the column \"%s\"; this one has %s; choose among them with --columns"
-              .formatted(finder.first.location(), finder.unseen.getFirst(), finder.first));
+              .formatted(search.first.location(), unseen.getFirst(), search.first));
     }
   }
 
-  /** Crosses off the columns that a file has. In JSON, any record may be the first to have one. */
-  private static final class Finder implements RecordSink {
-    final List<String> unseen;
-    @Nullable Schema first;
+  /**
+   * The {@linkplain Schema.Field#list list} of a column, by the first file or line that shows it,
+   * if any does.
+   */
+  public static Optional<String> listOf(
+      RecordFiles files, List<Split> splits, String column, RecordSink reader) throws IOException {
+    Search search =
+        new Search(
+            reader,
+            field ->
+                field.list().isEmpty()
+                    ? field.name().equalsIgnoreCase(column)
+                        && field.element() != ValueType.ONLY_NULLS
+                    : field.encloses(column));
+    search.run(files, splits);
+    return Optional.ofNullable(search.found).map(Schema.Field::list);
+  }
 
+  /**
+   * Shows a test the fields of files until it passes. In JSON, any line may be the first to have
+   * one.
+   */
+  private static final class Search implements RecordSink {
     private final RecordSink reader;
+    private final Predicate<Schema.Field> test;
+    @Nullable Schema first;
+    Schema.@Nullable Field found;
+    boolean ended;
 
-    Finder(List<String> columns, RecordSink reader) {
+    Search(RecordSink reader, Predicate<Schema.Field> test) {
       this.reader = reader;
-      unseen =
-          new ArrayList<>(
-              columns.stream().filter(name -> !name.matches("[0-9]+")).distinct().toList());
+      this.test = test;
     }
 
-    @Override
-    public List<String> optionalColumns(Schema.Format format) {
-      return unseen;
+    /** A column is usually in the first file or, if it is new, in the last. */
+    void run(RecordFiles files, List<Split> splits) throws IOException {
+      List<Split> order =
+          Stream.concat(splits.stream().limit(1), splits.reversed().stream())
+              .limit(splits.size())
+              .toList();
+      for (int at = 0; at < order.size() && !ended; at++) {
+        files.sample(List.of(order.get(at)), this);
+      }
+    }
+
+    private void see(Schema.Field field) {
+      if (test.test(field)) {
+        found = field;
+        ended = true;
+        throw new EndOfSample();
+      }
     }
 
     @Override
@@ -63,40 +114,39 @@ public final class TableCheck {
       return reader.hasNumericIds();
     }
 
-    @Override
-    public boolean explodesLists() {
-      return true;
-    }
-
-    /** Text that lacks a column is refused when it is read. */
+    /**
+     * Text ends the search: it has no lists, and is refused when it is read if it lacks a column.
+     */
     @Override
     public Selection select(Schema schema) {
       first = first == null ? schema : first;
-      unseen.removeIf(
-          name -> !schema.isTyped() || !schema.isAbsent(schema.find(name).orElseThrow()));
-      if (unseen.isEmpty() || schema.format() != Schema.Format.JSON) {
+      ended = !schema.isTyped();
+      boolean json = schema.format() == Schema.Format.JSON;
+      schema
+          .all()
+          .filter(field -> !json || field.origin() != Schema.Origin.FILE)
+          .forEach(this::see);
+      if (!json) {
         throw new EndOfSample();
       }
-      return new Selection(
-          unseen.stream().map(name -> schema.find(name).orElseThrow()).toList(),
-          0,
-          0,
-          Integer.MAX_VALUE,
-          "");
+      return new Selection(List.of(), 0, 0, Integer.MAX_VALUE, "");
+    }
+
+    @Override
+    public Optional<LineParser> jsonParser(JsonLines json) {
+      return Optional.of(
+          (text, start, limit, _) -> {
+            for (int line = start, next; line < limit; line = next) {
+              next = ByteSearch.indexOf(text, line, (byte) '\n') + 1;
+              json.fieldsIn(text, line, next).forEach(this::see);
+            }
+          });
     }
 
     @Override
     public void beginMatrix(MatrixMarket matrix, String location) {}
 
     @Override
-    public void accept(RecordBatch batch) {
-      for (int column = unseen.size() - 1; column >= 0; column--) {
-        boolean[] missing = batch.column(column).missing;
-        if (IntStream.range(0, batch.count()).anyMatch(record -> !missing[record])) {
-          unseen.remove(column);
-          throw new EndOfSample();
-        }
-      }
-    }
+    public void accept(RecordBatch batch) {}
   }
 }

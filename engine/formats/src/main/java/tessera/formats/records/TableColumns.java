@@ -3,9 +3,9 @@ package tessera.formats.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
+import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +23,9 @@ import tessera.formats.expressions.Values;
 public final class TableColumns {
   private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern PARTITION = Pattern.compile("(?<=/)([^/=]+)=([^/]*)(?=/)");
-  private static final Pattern ESCAPE = Pattern.compile("%([0-7]\\p{XDigit})");
+
+  /** One character of UTF-8. */
+  private static final Pattern ESCAPE = Pattern.compile("(?i)%[0-9a-f]{2}(?:%[89ab][0-9a-f]){0,3}");
 
   private final Schema schema;
 
@@ -50,7 +52,16 @@ public final class TableColumns {
         }
       }
     }
-    for (String name : sink.optionalColumns(stored.format())) {
+    List<String> wanted = sink.optionalColumns(stored.format());
+    if (stored.format() == Schema.Format.JSON) {
+      all =
+          new Schema(
+              all.location(),
+              all.format(),
+              speltAs(wanted, all.fields(), all),
+              speltAs(wanted, all.nested(), all));
+    }
+    for (String name : wanted) {
       if (all.find(name).isEmpty() && !name.matches("[0-9]+")) {
         all =
             with(
@@ -58,7 +69,7 @@ public final class TableColumns {
                 new Schema.Field(
                     name,
                     stored.format() == Schema.Format.JSON ? ValueType.TEXT : ValueType.INT64,
-                    "",
+                    sink.explodesLists() ? listOf(name, stored, input.split.list()) : "",
                     Schema.Origin.ABSENT));
       }
     }
@@ -91,6 +102,43 @@ public final class TableColumns {
     }
   }
 
+  /** The list that a column would lie within, if the file had it. */
+  private static String listOf(String column, Schema stored, String listOfInput) {
+    boolean isStructHere =
+        stored
+            .all()
+            .anyMatch(
+                field ->
+                    field.name().equalsIgnoreCase(listOfInput)
+                        && field.element() == ValueType.NESTED);
+    return stored
+        .all()
+        .map(Schema.Field::list)
+        .filter(list -> Schema.isWithin(column, list))
+        .findFirst()
+        .orElse(Schema.isWithin(column, listOfInput) && !isStructHere ? listOfInput : "");
+  }
+
+  /**
+   * A later line of JSON may have a member in exactly the case that was asked for, which then wins.
+   */
+  private static List<Schema.Field> speltAs(
+      List<String> wanted, List<Schema.Field> fields, Schema schema) {
+    Map<Schema.Field, String> names = new HashMap<>();
+    wanted.forEach(
+        name ->
+            schema.find(name).ifPresent(column -> names.putIfAbsent(schema.field(column), name)));
+    return fields.stream()
+        .map(
+            field ->
+                new Schema.Field(
+                    names.getOrDefault(field, field.name()),
+                    field.element(),
+                    field.list(),
+                    field.origin()))
+        .toList();
+  }
+
   private static ValueType typeOf(String value) {
     if (value.matches("(?i)true|false")) {
       return ValueType.BOOLEAN;
@@ -104,9 +152,11 @@ public final class TableColumns {
     return ESCAPE
         .matcher(text)
         .replaceAll(
-            escape ->
-                Matcher.quoteReplacement(
-                    Character.toString(HexFormat.fromHexDigits(escape.group(1)))));
+            escape -> {
+              String character = URLDecoder.decode(escape.group(), UTF_8);
+              boolean valid = 3 * character.getBytes(UTF_8).length == escape.group().length();
+              return Matcher.quoteReplacement(valid ? character : escape.group());
+            });
   }
 
   private static Schema with(Schema schema, Schema.Field field) {

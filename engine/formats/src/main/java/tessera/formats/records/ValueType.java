@@ -30,6 +30,9 @@ public enum ValueType {
   @Since(9)
   TIME("time");
 
+  /** The type of a column that has nothing but nulls, as Arrow writes it to Parquet. */
+  public static final ValueType ONLY_NULLS = INT32;
+
   private final String displayName;
 
   ValueType(String displayName) {

@@ -3,6 +3,7 @@ package tessera.formats.sql;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Expression.Call;
 import tessera.formats.expressions.Expression.Constant;
@@ -20,22 +21,29 @@ final class PythonOperators {
           "'[^']*'|\"[^\"]*\"|==|\\*\\*|--|/[*/]|[()^&|~]|\\bif\\b(?!\\s*\\()|(?<![\\w.])\\d{19,}(?![\\w.])");
   private static final Pattern LONG_INTEGER = Pattern.compile("-?\\s*\\d{19,}");
 
+  /** With one char for each code point, since those are what the parser's positions count. */
   private final String text;
+
+  private final int[] lineStarts;
   private final StringBuilder sql;
 
   /** For each character, 1 if it opens a parenthesis and -1 if it closes one. */
   private final int[] nesting;
 
-  PythonOperators(String text) {
-    this.text = text;
-    sql = new StringBuilder(text);
+  PythonOperators(String written) {
+    text = written.replaceAll("[\\x{10000}-\\x{10FFFF}]", "?");
+    lineStarts =
+        IntStream.rangeClosed(0, text.length())
+            .filter(at -> at == 0 || text.charAt(at - 1) == '\n')
+            .toArray();
+    sql = new StringBuilder(written);
     nesting = new int[text.length()];
-    for (Matcher token = TOKEN.matcher(text); token.find(); ) {
-      int at = token.start() + 1;
+    for (Matcher token = TOKEN.matcher(written); token.find(); ) {
+      int at = written.codePointCount(0, token.start()) + 1;
       switch (token.group()) {
         case "==", "**" -> sql.setCharAt(token.end() - 1, ' ');
-        case "(" -> nesting[token.start()] = 1;
-        case ")" -> nesting[token.start()] = -1;
+        case "(" -> nesting[at - 1] = 1;
+        case ")" -> nesting[at - 1] = -1;
         // The parser would silently drop the rest of "a --b".
         case "--", "/*" -> throw new Mistake(at, "an expression cannot have a comment");
         case "//" -> throw new Mistake(at, "write floor(a / b)");
@@ -43,12 +51,16 @@ final class PythonOperators {
         case "&", "|", "~" -> throw new Mistake(at, "join conditions with and, or and not");
         case "if" -> throw new Mistake(at, "write a choice as if(condition, a, b)");
         default -> {
-          if (Character.isDigit(text.charAt(token.start()))) {
+          if (Character.isDigit(text.charAt(at - 1))) {
             sql.replace(token.start(), token.end(), "0".repeat(token.group().length()));
           }
         }
       }
     }
+  }
+
+  int positionOf(int line, int column) {
+    return lineStarts[line - 1] + column;
   }
 
   String asSql() {
@@ -80,7 +92,7 @@ final class PythonOperators {
       case Constant(Number negative, int at) when open -> {
         Expression base = new Constant(-negative.doubleValue(), at + 1);
         yield new Call(
-            Operator.SUBTRACT, List.of(new Constant(0L, at), power(base, exponent, position)), at);
+            Operator.MULTIPLY, List.of(new Constant(-1L, at), power(base, exponent, position)), at);
       }
       default -> new Call(Operator.POWER, List.of(left, exponent), position);
     };

@@ -27,7 +27,6 @@ import io.trino.sql.tree.NullLiteral;
 import io.trino.sql.tree.Predicated;
 import io.trino.sql.tree.SearchedCaseExpression;
 import io.trino.sql.tree.StringLiteral;
-import io.trino.sql.tree.WhenClause;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,20 +42,55 @@ public final class SqlExpressions implements Expression.Parser {
   private static final Map<String, String> SYNONYMS =
       Map.of("log", "ln", "pow", "power", "mean", "avg");
 
+  /** Whatever uses an expression walks it recursively, and an operand each time that it occurs. */
+  private static final int MOST_LEVELS = 500;
+
+  private static final int MOST_NODES = 1_000_000;
+
   @Override
   public Expression parse(String text) {
     PythonOperators python = new PythonOperators(text);
-    Translation translation = new Translation(text, python);
+    Translation translation = new Translation(python);
     try {
-      return translation.of(new SqlParser().createExpression(python.asSql()));
+      Expression parsed = translation.of(new SqlParser().createExpression(python.asSql()));
+      var _ = checkedSize(parsed, 1);
+      return parsed;
+    } catch (StackOverflowError _) {
+      // Its depth is known only once it has been built.
+      throw tooDeep(1);
     } catch (ParsingException e) {
       throw new Mistake(
-          translation.positionOf(e.getLineNumber(), e.getColumnNumber()),
+          python.positionOf(e.getLineNumber(), e.getColumnNumber()),
           e.getErrorMessage().replaceFirst("\\. Expecting: .{60,}", ""));
     }
   }
 
-  private record Translation(String text, PythonOperators python) {
+  private static int checkedSize(Expression expression, int level) {
+    if (level > MOST_LEVELS) {
+      throw tooDeep(expression.position());
+    }
+    int nodes = 1;
+    if (expression instanceof Expression.Call call) {
+      for (Expression operand : call.operands()) {
+        nodes += checkedSize(operand, level + 1);
+      }
+    }
+    if (nodes > MOST_NODES) {
+      throw new Mistake(
+          expression.position(),
+          "this is too large, since IN and BETWEEN compute the value that they test for each comparison");
+    }
+    return nodes;
+  }
+
+  private static Mistake tooDeep(int at) {
+    return new Mistake(
+        at,
+        "operators are nested too deeply; group a long chain with parentheses, to at most %d levels"
+            .formatted(MOST_LEVELS));
+  }
+
+  private record Translation(PythonOperators python) {
     Expression of(Node node) {
       int at = positionOf(node);
       return switch (node) {
@@ -86,11 +120,10 @@ public final class SqlExpressions implements Expression.Parser {
         case NotExpression not -> call(Operator.NOT, at, of(not.getValue()));
         case ArithmeticUnaryExpression signed ->
             call(
-                signed.getSign() == ArithmeticUnaryExpression.Sign.MINUS
-                    ? Operator.SUBTRACT
-                    : Operator.ADD,
+                Operator.MULTIPLY,
                 at,
-                new Constant(0L, at),
+                new Constant(
+                    signed.getSign() == ArithmeticUnaryExpression.Sign.MINUS ? -1L : 1L, at),
                 of(signed.getValue()));
         case ArithmeticBinaryExpression both when python.isPower(at) ->
             python.power(of(both.getLeft()), of(both.getRight()), at);
@@ -109,13 +142,12 @@ public final class SqlExpressions implements Expression.Parser {
                 of(choice.getCondition()),
                 of(choice.getTrueValue()),
                 choice.getFalseValue().map(this::of).orElse(new Constant(null, at)));
-        case SearchedCaseExpression cases -> {
-          Expression rest = cases.getDefaultValue().map(this::of).orElse(new Constant(null, at));
-          for (WhenClause clause : cases.getWhenClauses().reversed()) {
-            rest = call(Operator.IF, at, of(clause.getOperand()), of(clause.getResult()), rest);
-          }
-          yield rest;
-        }
+        case SearchedCaseExpression cases ->
+            choice(
+                at,
+                cases.getWhenClauses().stream().map(clause -> of(clause.getOperand())).toList(),
+                cases.getWhenClauses().stream().map(clause -> of(clause.getResult())).toList(),
+                cases.getDefaultValue().map(this::of).orElse(new Constant(null, at)));
         case Predicated tested -> test(of(tested.getValue()), tested.getPredicate());
         case FunctionCall function
             when !function.isDistinct()
@@ -179,15 +211,7 @@ public final class SqlExpressions implements Expression.Parser {
     }
 
     private int positionOf(Node node) {
-      return node.getLocation().map(at -> positionOf(at.line(), at.column())).orElse(1);
-    }
-
-    int positionOf(int line, int column) {
-      return Stream.of(text.split("\n", -1))
-              .limit(line - 1L)
-              .mapToInt(each -> each.length() + 1)
-              .sum()
-          + column;
+      return node.getLocation().map(at -> python.positionOf(at.line(), at.column())).orElse(1);
     }
   }
 
@@ -197,6 +221,26 @@ public final class SqlExpressions implements Expression.Parser {
 
   private static Expression negated(boolean negated, Expression test) {
     return negated ? call(Operator.NOT, test.position(), test) : test;
+  }
+
+  /** The result of the first condition that is true, as a balanced tree. */
+  private static Expression choice(
+      int at, List<Expression> conditions, List<Expression> results, Expression otherwise) {
+    int count = conditions.size();
+    if (count == 0) {
+      return otherwise;
+    }
+    int half = Math.max(1, count / 2);
+    return call(
+        Operator.IF,
+        at,
+        fold(Operator.OR, at, conditions.stream().limit(half)),
+        choice(
+            at,
+            conditions.subList(0, half - 1),
+            results.subList(0, half - 1),
+            results.get(half - 1)),
+        choice(at, conditions.subList(half, count), results.subList(half, count), otherwise));
   }
 
   /** The tree is balanced, so that a long list cannot overflow the stack. */

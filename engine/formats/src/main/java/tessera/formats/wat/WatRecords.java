@@ -136,6 +136,7 @@ public final class WatRecords implements RecordFormat {
     public void put(int element, RecordBatch batch, RecordBatch.Column into, int index) {
       String value = column.value.apply(page.get(), element);
       into.missing[index] = value == null;
+      into.literal[index] = column.name.equals("fetched") || column.name.equals("status");
       if (value != null) {
         batch.setText(into, index, ByteBuffer.wrap(value.getBytes(UTF_8)));
       }

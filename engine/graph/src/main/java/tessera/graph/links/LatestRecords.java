@@ -19,6 +19,7 @@ import tessera.api.ByteSlice;
 import tessera.core.stage.Block;
 import tessera.core.stage.Task;
 import tessera.formats.edges.Hindsight;
+import tessera.formats.expressions.Times;
 import tessera.formats.expressions.Values;
 import tessera.formats.records.Printable;
 import tessera.internal.ByteSink;
@@ -103,7 +104,7 @@ public final class LatestRecords implements Hindsight.Versions {
   }
 
   private void writeVersion() {
-    switch (version) {
+    switch (Values.widened(version)) {
       case null -> entry.write(NULL);
       case Long whole -> {
         entry.write(WHOLE);
@@ -120,8 +121,8 @@ public final class LatestRecords implements Hindsight.Versions {
         entry.writeLong(time.getEpochSecond());
         entry.writeInt(time.getNano());
       }
-      default -> {
-        byte[] text = version.toString().getBytes(UTF_8);
+      case Object other -> {
+        byte[] text = other.toString().getBytes(UTF_8);
         entry.write(TEXT);
         entry.writeInt(text.length);
         entry.write(text);
@@ -204,6 +205,14 @@ public final class LatestRecords implements Hindsight.Versions {
   }
 
   private static boolean isLess(Object one, Object other) {
+    if (one instanceof String a
+        && other instanceof String b
+        && !a.equals(b)
+        && Times.sortWronglyAsText(a, b)) {
+      throw new BadInputException(
+          "--latest-by: one source has the values \"%s\" and \"%s\", whose order is not clear; write times as 2027-01-31 23:59:00+01:00"
+              .formatted(Printable.of(a), Printable.of(b)));
+    }
     try {
       return Values.compare(one, other) < 0;
     } catch (BadRecordException _) {
