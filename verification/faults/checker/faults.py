@@ -75,8 +75,10 @@ class Faults:
             return [worker.process.poll() for worker in workers]
 
         wait_until(lambda: None not in statuses(), SECONDS_OF_GRACE + SECONDS_TO_EXIT, 0.005)
-        what = f"{[each.name for each in workers]} exit with 0 within their grace: {statuses()}"
-        self._cluster.recorder.claim("notice", set(statuses()) == {0}, what)
+        # If nobody stays, those that hold the only copies say so.
+        allowed = {0, 3} if len(workers) == len(self._cluster.workers) else {0}
+        what = f"{[each.name for each in workers]} exit with {allowed} in their grace: {statuses()}"
+        self._cluster.recorder.claim("notice", set(statuses()) <= allowed, what)
         for worker in workers:
             worker.kill()
 

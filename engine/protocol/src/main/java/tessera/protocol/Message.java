@@ -45,12 +45,22 @@ public sealed interface Message {
       boolean leaving)
       implements Message {}
 
+  /** What the leader knows of a worker's saved files, once it has given notice. */
+  enum HandOver {
+    /** It may hold the only copy of something. So does a worker whose notice is not yet known. */
+    PENDING,
+    /** Workers that stay, or the store, have a copy of all that it holds. */
+    COPIED,
+    /** Nothing needs it any more. */
+    RELEASED
+  }
+
   /**
    * The leader's reply to a heartbeat: everything that the worker should run, keep and copy.
    *
    * @param horizon a job or a dataset whose id is below this and that is not listed has been
    *     forgotten
-   * @param released whether a worker that is leaving has nothing more to hand over
+   * @param handOver how far a worker that is leaving has got
    */
   record Directive(
       String leader,
@@ -62,7 +72,7 @@ public sealed interface Message {
       List<Retention> datasets,
       List<ReplicaTask> replicaTasks,
       Processes.Requests executors,
-      boolean released)
+      HandOver handOver)
       implements Message {
     public Optional<JobDirective> about(long job) {
       return jobs.stream().filter(each -> each.job() == job).findFirst();

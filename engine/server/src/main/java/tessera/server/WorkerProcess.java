@@ -1,9 +1,12 @@
 package tessera.server;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -11,11 +14,14 @@ import java.util.HexFormat;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
+import tessera.core.store.WorkerStore;
+import tessera.core.worker.Departure;
 import tessera.core.worker.WorkerNode;
 import tessera.core.worker.WorkerSettings;
 import tessera.net.cluster.Address;
@@ -23,6 +29,7 @@ import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.ControllerPorts;
 import tessera.net.cluster.PortRange;
 import tessera.protocol.Member;
+import tessera.protocol.Message.HandOver;
 
 /**
  * A worker on real threads, sockets and disks. An empty string leaves the choice to Tessera.
@@ -47,13 +54,17 @@ public record WorkerProcess(
   private static final Logger LOG = LoggerFactory.getLogger(WorkerProcess.class);
   private static final int MOST_THREADS = 4096;
 
+  /** The exit status of a worker whose disk is still needed. */
+  private static final int NOT_HANDED_OVER = 3;
+
   /** The usual exit status after SIGTERM. */
   private static final int TERMINATED = 143;
 
   /** Returns once the worker listens. It then joins by itself, whenever a controller answers. */
   public NodeProcess start() throws IOException {
     Warmup.begin();
-    AtomicReference<Runnable> leave = new AtomicReference<>(() -> exit("it had yet to join"));
+    AtomicReference<Runnable> leave =
+        new AtomicReference<>(() -> exit(new Departure("it had yet to join", HandOver.PENDING)));
     takeNotice(leave);
     checkThreads(threads);
     if (!wantedName.matches("[A-Za-z0-9._-]{0,100}")) {
@@ -93,8 +104,7 @@ public record WorkerProcess(
         .post(
             () -> {
               WorkerNode node = new WorkerNode(environment, launcher, settings);
-              leave.set(
-                  () -> process.scheduler().post(() -> node.leave(grace, WorkerProcess::exit)));
+              leave.set(() -> process.scheduler().post(() -> node.leave(grace, this::exit)));
               node.start();
             });
 
@@ -114,10 +124,27 @@ public record WorkerProcess(
         });
   }
 
-  private static void exit(String why) {
-    LOG.info("this worker exits: {}", why);
+  private void exit(Departure departure) {
+    boolean diskIsNeeded = departure.handOver() == HandOver.PENDING && mayHoldSavedFiles();
+    if (diskIsNeeded) {
+      LOG.error(
+          "this worker exits: {}. It may hold the only copy of saved data, so keep {} and start a worker on it again",
+          departure.why(),
+          directory);
+    } else {
+      LOG.info("this worker exits: {}", departure.why());
+    }
     Logs.flush();
-    Runtime.getRuntime().exit(0);
+    Runtime.getRuntime().exit(diskIsNeeded ? NOT_HANDED_OVER : 0);
+  }
+
+  private boolean mayHoldSavedFiles() {
+    Path saved = directory.resolve(WorkerStore.DIRECTORY);
+    try (Stream<Path> paths = Files.walk(saved, FileVisitOption.FOLLOW_LINKS)) {
+      return paths.anyMatch(Files::isRegularFile);
+    } catch (IOException | UncheckedIOException _) {
+      return !Files.notExists(saved);
+    }
   }
 
   /** Every job makes a thread for each thread, so an absurd number would fail them all. */

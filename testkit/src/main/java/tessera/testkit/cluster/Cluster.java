@@ -24,6 +24,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.ParentChannel;
+import tessera.core.worker.Departure;
 import tessera.core.worker.WorkerNode;
 import tessera.core.worker.WorkerSettings;
 import tessera.core.worker.executor.ExecutorNode;
@@ -256,9 +257,9 @@ public final class Cluster {
   }
 
   /** As SIGTERM does. If the worker lives to exit, {@code exited} is then told why it did. */
-  public void giveNotice(Machine worker, Duration grace, Consumer<String> exited) {
+  public void giveNotice(Machine worker, Duration grace, Consumer<Departure> exited) {
     for (SimulatedProcess process : worker.process().stream().toList()) {
-      Consumer<String> exit =
+      Consumer<Departure> exit =
           why -> {
             if (worker.process().equals(Optional.of(process))) {
               worker.kill();

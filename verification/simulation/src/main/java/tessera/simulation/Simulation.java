@@ -18,6 +18,7 @@ import tessera.simulation.invariant.Invariant;
 import tessera.simulation.invariant.NobodyIsEvicted;
 import tessera.simulation.invariant.NobodyIsGivenUp;
 import tessera.simulation.invariant.OnlySlowMachinesAreBlamed;
+import tessera.simulation.invariant.ReleasedMeansCopied;
 import tessera.simulation.invariant.SlowWorkerIsLeftOut;
 import tessera.simulation.workload.BackupOperator;
 import tessera.simulation.workload.ComparedWorkload;
@@ -203,6 +204,7 @@ public final class Simulation {
     EventQueue eventQueue = world.eventQueue();
     world.addObserver(new RareTraffic(cluster));
     world.addObserver(new DrainedMeansUnneeded(cluster));
+
     if (steady) {
       world.keepKernelsSteady();
       world.addObserver(new NobodyIsEvicted(cluster));
@@ -215,6 +217,7 @@ public final class Simulation {
         oneSlowMachine
             ? new Nemesis(cluster, Fault.slowForLong(), 1)
             : new Nemesis(cluster, harmless ? Fault.harmless() : someFaults(), faults);
+    nemesis.damage().beforeErasingReleased(new ReleasedMeansCopied(cluster)::released);
     if (firstSeedOfRange == FIRST_LOAD_SEED) {
       nemesis.aimAtLoads();
     }

@@ -12,6 +12,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Controller;
+import tessera.core.worker.Departure;
+import tessera.protocol.Message.HandOver;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
@@ -20,9 +22,10 @@ import tessera.testkit.world.Machine;
 
 /** Workers that are told that they are about to be taken away. */
 class NoticeTest extends CountingCluster {
-  private static final String HANDED_OVER = "it has handed over its work and its copies";
+  private static final Departure HANDED_OVER =
+      new Departure("it has handed over its work and its copies", HandOver.RELEASED);
 
-  private final List<String> exits = new ArrayList<>();
+  private final List<Departure> exits = new ArrayList<>();
 
   @ParameterizedTest
   @ValueSource(ints = {1, 5, 7})
@@ -93,7 +96,9 @@ class NoticeTest extends CountingCluster {
 
     world.eventQueue().runFor(26 * SECOND);
 
-    assertThat(exits).hasSize(WORKERS);
+    assertThat(exits)
+        .hasSize(WORKERS)
+        .contains(new Departure("its grace has ended", HandOver.PENDING));
     assertThat(holders()).hasSizeGreaterThanOrEqualTo(holders.size());
     cluster.workers().forEach(cluster::start);
     assertThat(get("job")).isEqualTo(100);
@@ -119,7 +124,68 @@ class NoticeTest extends CountingCluster {
     leaveForGood(cluster.workers());
 
     await(() -> exits.size() == WORKERS);
-    assertThat(exits).containsOnly("no leader answers");
+    assertThat(exits).containsOnly(new Departure("no leader answers", HandOver.PENDING));
+  }
+
+  @Test
+  void workersWithTheOnlyCopiesWaitForTheirReplacements() {
+    publish();
+    leaveForGood(List.copyOf(cluster.workers()));
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(exits).isEmpty();
+
+    IntStream.range(0, 3).forEach(_ -> cluster.addWorker());
+
+    await(() -> exits.size() == WORKERS);
+    assertThat(exits).containsOnly(HANDED_OVER);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  @Test
+  void workersDoNotLeaveWithTheOnlyCopiesWhileTheOthersArePaused() {
+    publish();
+    List<Machine> leavers = List.copyOf(cluster.workers());
+    IntStream.range(0, 3).forEach(_ -> cluster.addWorker());
+    List<Machine> others = cluster.workers().subList(WORKERS, WORKERS + 3);
+    world.eventQueue().runFor(2 * SECOND);
+    others.forEach(each -> each.process().orElseThrow().pause());
+    leaveForGood(leavers);
+    world.eventQueue().runFor(8 * SECOND);
+
+    others.forEach(each -> each.process().orElseThrow().resume());
+
+    world.eventQueue().runFor(50 * SECOND);
+    assertThat(exits).hasSize(WORKERS).containsOnly(HANDED_OVER);
+    assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  @Test
+  void workersThatHoldNothingLeaveAtOnce() {
+    leaveForGood(cluster.workers());
+
+    world.eventQueue().runFor(3 * SECOND);
+
+    assertThat(exits).hasSize(WORKERS).containsOnly(HANDED_OVER);
+  }
+
+  @Test
+  void copiesOnWorkersThatAreBeingDrainedCount() {
+    publish();
+    cluster.workers().forEach(each -> client.ask(new Request.Drain(cluster.nameOf(each)), _ -> {}));
+
+    world.eventQueue().runFor(5 * SECOND);
+
+    assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  private void publish() {
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")));
+    await(() -> job.state().stopped());
+  }
+
+  private int copiesOfTable() {
+    return ((Reply.Tables) ask(new Request.ListVersions("table"))).tables().getFirst().copies();
   }
 
   private void serveOneKey() {

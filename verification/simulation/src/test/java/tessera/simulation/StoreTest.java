@@ -206,6 +206,19 @@ class StoreTest extends CountingCluster {
     assertThat(get("job")).isEqualTo(100);
   }
 
+  @Test
+  void drainDoesNotWaitForAStoreThatRefusesWrites() {
+    serveOneKey();
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    client.ask(
+        callOf("job", new TableRequest.Update(1, 1, new TableRequest.NamedId("x"))), _ -> {});
+    world.eventQueue().runFor(15 * SECOND);
+
+    for (Machine worker : cluster.workers().subList(0, WORKERS - 3)) {
+      assertThat(ask(new Request.Drain(cluster.nameOf(worker)))).isEqualTo(new Reply.Accepted());
+    }
+  }
+
   private void serveOneKey() {
     cluster.offer(
         "job",

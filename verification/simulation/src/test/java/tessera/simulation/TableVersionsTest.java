@@ -194,6 +194,23 @@ class TableVersionsTest {
         .isInstanceOf(Reply.Accepted.class);
   }
 
+  @Test
+  void drainGivesUpNoVersionWhoseHoldersAreOnlyAway() {
+    publish(1);
+    publish(2);
+    List<Machine> away = cluster.workers().subList(1, cluster.workers().size());
+    away.forEach(Machine::kill);
+    erase(cluster.workers().subList(0, 1));
+    world.eventQueue().runFor(2 * SECOND);
+    client.ask(new Request.Drain(cluster.nameOf(cluster.workers().getFirst())), _ -> {});
+    world.eventQueue().runFor(60 * SECOND);
+
+    away.forEach(cluster::start);
+    world.eventQueue().runFor(5 * SECOND);
+
+    assertThat(kept()).containsExactly("2: night 2", "1: night 1");
+  }
+
   private void publishAllKinds() {
     IntStream.rangeClosed(1, 3).forEach(this::publish);
     publish(4, "--no-promote");

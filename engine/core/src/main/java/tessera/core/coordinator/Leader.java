@@ -276,7 +276,7 @@ final class Leader {
         store.retentionOn(heartbeat.worker()),
         store.tasksFor(heartbeat.worker()),
         new Processes.Requests(requestedStamp, requested, finished),
-        notices.isReleased(heartbeat.worker()));
+        notices.handOverOf(heartbeat.worker()));
   }
 
   /** A new request for executors is sent at once, without waiting for the next heartbeats. */

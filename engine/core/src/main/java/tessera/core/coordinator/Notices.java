@@ -9,14 +9,16 @@ import tessera.core.coordinator.job.Jobs;
 import tessera.core.health.HealthLedger;
 import tessera.core.store.Store;
 import tessera.protocol.Member;
+import tessera.protocol.Message.HandOver;
 import tessera.protocol.Reply;
 
 /**
  * Tells the workers that have given notice when they may exit. Jobs move off them and repair copies
  * their files, because the {@link HealthLedger} says that they are leaving. Runs on the event loop.
  *
- * <p>Unlike a {@linkplain Drains drain}, notice promises nothing: the worker goes when its grace
- * ends, whatever it still holds. So nothing is recorded, and the worker stays in the membership.
+ * <p>Unlike a {@linkplain Drains drain}, notice cannot hold a worker: it goes when its grace ends.
+ * So it is told whether that would take an only copy away. Nothing is recorded, and the worker
+ * stays in the membership.
  */
 final class Notices {
   private static final Logger LOG = LoggerFactory.getLogger(Notices.class);
@@ -26,6 +28,7 @@ final class Notices {
   private final Store store;
   private List<Member> leaving = List.of();
   private final Set<Member> released = new HashSet<>();
+  private Set<String> lastHolders = Set.of();
 
   Notices(HealthLedger health, Jobs jobs, Store store) {
     this.health = health;
@@ -43,8 +46,10 @@ final class Notices {
         store.reviewSoon();
       }
     }
+    lastHolders = leaving.isEmpty() ? Set.of() : store.lastHolders();
     for (Member worker : store.dispensable(leaving)) {
-      if (jobs.all().stream().noneMatch(job -> job.needs(worker))) {
+      if (!lastHolders.contains(worker.name())
+          && jobs.all().stream().noneMatch(job -> job.needs(worker))) {
         released.add(worker);
       }
     }
@@ -52,11 +57,14 @@ final class Notices {
 
   /** For a scheduler, which asks again until this is accepted, and so tells a new leader too. */
   Reply give(String name) {
-    boolean done = health.giveNotice(name).map(this::isReleased).orElse(false);
+    boolean done = health.giveNotice(name).map(released::contains).orElse(false);
     return done ? new Reply.Accepted() : new Reply.Busy();
   }
 
-  boolean isReleased(Member worker) {
-    return released.contains(worker);
+  HandOver handOverOf(Member worker) {
+    if (!leaving.contains(worker) || lastHolders.contains(worker.name())) {
+      return HandOver.PENDING;
+    }
+    return released.contains(worker) ? HandOver.RELEASED : HandOver.COPIED;
   }
 }

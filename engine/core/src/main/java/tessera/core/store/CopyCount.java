@@ -3,6 +3,7 @@ package tessera.core.store;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -25,6 +26,7 @@ import tessera.protocol.SavedFileName;
  *   <li>A copy is <em>bad</em> once its holder has failed to read it, and while the holder cannot
  *       read its disk at all.
  *   <li>A copy is <em>readable</em> if its holder is alive and it is not bad.
+ *   <li>What cannot be undone needs more than that: see {@link Presence}.
  *   <li>A file is <em>safe</em>, so that something may be confirmed on top of it, if it has the
  *       copies that it needs without the bad ones, and two of them are readable. An absent worker's
  *       disk has not been lost, and {@link Repair} replaces its copies meanwhile.
@@ -84,9 +86,24 @@ final class CopyCount {
     return !store.health.shouldStorageAvoid(worker);
   }
 
+  /**
+   * What is known of one copy. A worker may take its disk away only if another copy is present, and
+   * data is given up only if every copy is absent.
+   */
+  enum Presence {
+    /** Its holder's process has written it, or has compared it with its checksums. */
+    PRESENT,
+    /** Its holder has looked for it, and not found it whole. */
+    ABSENT,
+    /** Its holder is away, cannot read its disk, or has not looked since it started. */
+    UNKNOWN
+  }
+
   /** What a dataset knows of single copies. */
   interface Findings {
     boolean isBad(Member holder, SavedFileName file);
+
+    Presence presence(Member holder, SavedFileName file);
 
     boolean isMissingFromSharedStorage(SavedFileName file);
   }
@@ -146,6 +163,26 @@ final class CopyCount {
     /** Whether workers that stay could take over copies from holders that have given notice. */
     boolean awaitsHandOver(SavedFile file) {
       return remaining(file) < Math.min(sound(file), possibleAfterNotices);
+    }
+
+    /** Whether a copy is present on workers that are not leaving. */
+    boolean outlivesLeavers(SavedFile file) {
+      return file.copiesWhere(
+              holder ->
+                  presence(holder, file) == Presence.PRESENT
+                      && !store.health.isLeaving(Objects.requireNonNull(live.get(holder))))
+          > 0;
+    }
+
+    boolean isDestroyed(SavedFile file) {
+      return file.copiesWhere(holder -> presence(holder, file) != Presence.ABSENT) == 0;
+    }
+
+    Presence presence(String holder, SavedFile file) {
+      Member worker = live.get(holder);
+      return worker == null || unreadableDisks.contains(worker)
+          ? Presence.UNKNOWN
+          : findings.presence(worker, file.name());
     }
 
     private int readableWithout(Predicate<Member> leaves, SavedFile file) {

@@ -283,6 +283,34 @@ final class CopyScheduler {
       }
     }
 
+    /**
+     * The targets that put one copy on a worker that stays, and send the least over the network.
+     */
+    List<Member> cheapestRescue(List<Member> candidates, int wanted) {
+      List<Member> ranked =
+          bestFirst(candidates).stream()
+              .filter(store.copyCount::canHold)
+              .sorted(
+                  Comparator.comparingInt(this::doubt)
+                      .thenComparingLong(each -> queueOf(each, kind).bytes()))
+              .toList();
+      return Stream.of(
+              ranked.stream().filter(each -> !store.health.isLeaving(each)).limit(1),
+              ranked.stream()
+                  .filter(
+                      each -> fullHolders().contains(each.name()) && !failures.containsKey(each)),
+              ranked.stream())
+          .flatMap(workers -> workers)
+          .distinct()
+          .limit(wanted)
+          .toList();
+    }
+
+    private List<String> fullHolders() {
+      SavedFile file = sources.getFirst().file();
+      return file.isStriped() ? file.holders().subList(0, 1) : file.holders();
+    }
+
     /** Prefers other targets to this one. */
     void distrust(Member target) {
       failures.merge(target, 1, Integer::sum);
@@ -380,7 +408,7 @@ final class CopyScheduler {
      */
     private List<Member> bestFirst(List<Member> candidates) {
       SavedFile file = sources.getFirst().file();
-      List<String> full = file.isStriped() ? file.holders().subList(0, 1) : file.holders();
+      List<String> full = fullHolders();
       long group = full.stream().mapToLong(String::hashCode).sum();
       boolean byGroup = kind != Kind.TRANSFER && !file.isStriped();
       return candidates.stream()

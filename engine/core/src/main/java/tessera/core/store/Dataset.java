@@ -228,9 +228,9 @@ public final class Dataset {
   }
 
   /** The fewest good copies that any recorded file has on live workers, as far as is known. */
-  public int fewestSoundCopies() {
+  public int fewestReadableCopies() {
     CopyCount.Census census = repair.census();
-    return recorded.orElseThrow().files().stream().mapToInt(census::sound).min().orElse(0);
+    return recorded.orElseThrow().files().stream().mapToInt(census::readable).min().orElse(0);
   }
 
   /**
@@ -258,13 +258,13 @@ public final class Dataset {
         .anyMatch(repair.census()::isLost);
   }
 
-  /** Whether a drain waits for a file of which no member and no store has a good copy. */
+  /** Whether a drain waits for a file of which every copy is known to be gone. */
   public boolean blocksDrainForGood() {
     CopyCount.Census census = repair.census();
     return storeCopy.isEmpty()
         && recorded.stream()
             .flatMap(each -> each.files().stream())
-            .filter(file -> census.held(file) == 0)
+            .filter(census::isDestroyed)
             .flatMap(file -> census.liveHolders(file).stream())
             .anyMatch(store.health::isDrained);
   }
@@ -347,6 +347,24 @@ public final class Dataset {
     return recorded.stream()
         .flatMap(manifest -> manifest.files().stream())
         .noneMatch(repair.census()::awaitsHandOver);
+  }
+
+  /**
+   * The holders of files of which neither the store nor a worker that stays is known to have a
+   * copy.
+   */
+  Stream<String> lastHolders() {
+    if (storeCopy.filter(StoreCopy::isCurrent).isPresent()) {
+      return Stream.empty();
+    }
+    CopyCount.Census census = repair.census();
+    return Stream.concat(recorded.stream(), recording.stream().flatMap(Optional::stream))
+        .flatMap(manifest -> manifest.files().stream())
+        .filter(file -> !census.outlivesLeavers(file))
+        .flatMap(
+            file ->
+                file.holders().stream()
+                    .filter(holder -> census.presence(holder, file) != CopyCount.Presence.ABSENT));
   }
 
   boolean isUnused() {

@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.health.HealthLedger;
+import tessera.core.store.CopyCount.Presence;
 import tessera.core.store.CopyScheduler.Copy;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.FileCopier.Source;
@@ -39,6 +40,10 @@ import tessera.protocol.SavedFileName;
  * <p>A repair never lowers a file's copies, unless the {@link Membership} has become too small for
  * them. So it waits while a holder is briefly absent and no other worker can take its place.
  *
+ * <p>Notice is short, so a file that only leavers hold is first <em>rescued</em>: one copy goes to
+ * a worker that stays, and the leavers write the others from their own disks. No other hand-over
+ * uses the network meanwhile.
+ *
  * <p>A file is copied without its dead segments. The old file is deleted only once the recorded
  * manifest no longer names it. {@code verification/faults/model/repair.pml} checks this.
  *
@@ -58,6 +63,8 @@ final class Repair implements CopyCount.Findings {
     SUSPECTED,
     VERIFYING,
     INTACT,
+    /** Its holder did not finish the check. */
+    UNANSWERED,
     BAD
   }
 
@@ -70,6 +77,9 @@ final class Repair implements CopyCount.Findings {
 
   /** By the name of their source. */
   private final Map<SavedFileName, Copy> copies = new LinkedHashMap<>();
+
+  /** Those of them whose source only leavers hold. */
+  private final Set<SavedFileName> rescues = new HashSet<>();
 
   /** For those of them that read from the store, the segments that they stand in for. */
   private final Map<SavedFileName, List<Segment>> fromStore = new HashMap<>();
@@ -106,7 +116,22 @@ final class Repair implements CopyCount.Findings {
 
   @Override
   public boolean isBad(Member holder, SavedFileName file) {
-    return conditions.get(new Replica(holder, file)) == Condition.BAD;
+    Condition known = conditions.get(new Replica(holder, file));
+    return known == Condition.BAD || known == Condition.UNANSWERED;
+  }
+
+  @Override
+  public Presence presence(Member holder, SavedFileName file) {
+    return switch (conditions.get(new Replica(holder, file))) {
+      case null -> store.mayHaveRestartedSince(holder, file) ? Presence.UNKNOWN : Presence.PRESENT;
+      case INTACT -> Presence.PRESENT;
+      case BAD -> Presence.ABSENT;
+      case SUSPECTED, VERIFYING, UNANSWERED -> Presence.UNKNOWN;
+    };
+  }
+
+  boolean isRescuing() {
+    return rescues.stream().map(copies::get).anyMatch(copy -> copy != null && !copy.isWaiting());
   }
 
   @Override
@@ -194,6 +219,7 @@ final class Repair implements CopyCount.Findings {
         }
       }
       fromStore.keySet().retainAll(dueNames);
+      rescues.retainAll(dueNames);
       // A checkpoint that was refused is built on too, although it is not recorded.
       missingShared.removeIf(file -> !dataset.keeps(file));
       conditions
@@ -241,7 +267,7 @@ final class Repair implements CopyCount.Findings {
         }
       }
       dueTicks = degraded;
-      due.sort(Comparator.comparingInt(census::sound));
+      due.sort(Comparator.comparingInt(census::remaining).thenComparingInt(census::sound));
       return due;
     }
 
@@ -287,10 +313,21 @@ final class Repair implements CopyCount.Findings {
       int enough = Math.max(neededCopies, owner.leastCopies());
       int kept = Math.min(neededCopies, census.held(file));
       boolean handsOver = !lacksCopies(file) && census.awaitsHandOver(file);
-      int leastRemaining = handsOver ? census.remaining(file) + 1 : 0;
+      boolean isRescue = census.awaitsHandOver(file) && census.remaining(file) == 0;
+      if (!isRescue) {
+        rescues.remove(file.name());
+      }
+      boolean yields = handsOver && !isRescue && store.isRescuing();
+      if (!copy.isDurable() && (yields || (isRescue && rescues.add(file.name())))) {
+        copy.abandon();
+      }
+      if (yields && copy.isWaiting()) {
+        return Optional.empty();
+      }
+      int leastRemaining = handsOver || isRescue ? census.remaining(file) + 1 : 0;
       int leastSpread = lacksCopies(file) || handsOver ? 0 : spreadOf(census.liveHolders(file)) + 1;
       copy.advance(
-          candidates,
+          isRescue ? copy.cheapestRescue(candidates, possibleCopies) : candidates,
           possibleCopies,
           targets ->
               targets.size() >= Math.max(kept, targets.size() > sound ? least : enough)
@@ -358,7 +395,9 @@ final class Repair implements CopyCount.Findings {
         Condition known = conditions.get(replica);
         boolean due =
             known == null
-                ? atRest || store.mayHaveRestartedSince(holder, file.name())
+                ? atRest
+                    || (store.checksRestartedHolders()
+                        && store.mayHaveRestartedSince(holder, file.name()))
                 : known == Condition.SUSPECTED;
         if (due
             && store.scheduler.verify(
@@ -394,7 +433,11 @@ final class Repair implements CopyCount.Findings {
   private void verified(Replica replica, ReplicaReport report) {
     changed = true;
     Condition found =
-        report.outcome() == ReplicaReport.Outcome.DONE ? Condition.INTACT : Condition.BAD;
+        switch (report.outcome()) {
+          case DONE -> Condition.INTACT;
+          case UNREADABLE, MISSING -> Condition.BAD;
+          case FAILED, ADVANCED, DISK_UNREADABLE -> Condition.UNANSWERED;
+        };
     conditions.replace(replica, Condition.VERIFYING, found);
     if (found != Condition.INTACT) {
       String file = replica.file.fileName();

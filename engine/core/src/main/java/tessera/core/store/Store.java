@@ -3,6 +3,7 @@ package tessera.core.store;
 import static java.util.stream.Collectors.mapping;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -61,6 +62,7 @@ public final class Store {
   private final long begunTick;
   private long joinedOrLeftTick;
   private long horizon;
+  private boolean anyHasNotice;
 
   /**
    * Makes an empty store. The caller adds the recorded datasets before it sends any directive.
@@ -144,6 +146,7 @@ public final class Store {
   }
 
   public void tick() {
+    anyHasNotice = !health.withNotice().isEmpty();
     updateMembership();
     membership.tick();
     recordMembershipIfDue();
@@ -204,6 +207,16 @@ public final class Store {
       return leaving.stream().filter(worker -> whoNeeds(worker).isEmpty()).toList();
     }
     return datasets.values().stream().allMatch(Dataset::isHandedOver) ? leaving : List.of();
+  }
+
+  /** The workers whose disks may hold the only copy of something, once the leavers are gone. */
+  public Set<String> lastHolders() {
+    return datasets.values().stream().flatMap(Dataset::lastHolders).collect(toSet());
+  }
+
+  /** Whether some file that only leavers hold is on its way to a worker that stays. */
+  boolean isRescuing() {
+    return anyHasNotice && datasets.values().stream().anyMatch(each -> each.repair.isRescuing());
   }
 
   /** Has a holder verify its copy, which is then repaired if it is indeed missing or damaged. */
@@ -310,12 +323,13 @@ public final class Store {
         && firstSeen.size() == failureDetector.workers().size();
   }
 
-  /**
-   * Whether the holder may have restarted since the file was written. A new leader cannot tell, and
-   * first lets the jobs recover.
-   */
+  /** A new leader first lets the jobs recover, unless a leaver is waiting for the result. */
+  boolean checksRestartedHolders() {
+    return anyHasNotice || clock.now() - begunTick >= GRACE_TICKS;
+  }
+
+  /** Whether the holder may have restarted since the file was written. A new leader cannot tell. */
   boolean mayHaveRestartedSince(Member holder, SavedFileName file) {
-    return clock.now() - begunTick >= GRACE_TICKS
-        && file.checkpoint() < firstSeen.getOrDefault(holder, Long.MAX_VALUE);
+    return file.checkpoint() < firstSeen.getOrDefault(holder, Long.MAX_VALUE);
   }
 }

@@ -202,7 +202,7 @@ public final class StoreCopy {
 
   private void beginIfDue(Dataset.Owner owner, Manifest next) {
     boolean due =
-        pass.map(each -> !each.source.files().equals(next.files()) && isStuck(each))
+        pass.map(each -> !each.source.files().equals(next.files()) && isStuck(each, next))
             .orElseGet(() -> store.clock.now() >= passTick && !isCopied(next));
     if (!due || next.files().stream().anyMatch(file -> missing.contains(file.name()))) {
       return;
@@ -216,10 +216,24 @@ public final class StoreCopy {
         next.withShared(this::find), new Place(dataset.id(), ""), new Place(0, directory()));
   }
 
-  private boolean isStuck(Pass open) {
+  private boolean isStuck(Pass open, Manifest next) {
     return store.clock.now() % Ticks.PER_SECOND == 0
         && (open.transfer.unreadableSource().isPresent()
-            || open.source.files().stream().anyMatch(dataset.repair.census()::isLost));
+            || open.source.files().stream().anyMatch(dataset.repair.census()::isLost)
+            || holdsUpALeaver(open.source, next));
+  }
+
+  private boolean holdsUpALeaver(Manifest pinned, Manifest next) {
+    Set<String> spared = holdersOf(pinned);
+    spared.removeAll(holdersOf(next));
+    return store.failureDetector.workers().stream()
+        .anyMatch(worker -> spared.contains(worker.name()) && store.health.isLeaving(worker));
+  }
+
+  private static Set<String> holdersOf(Manifest manifest) {
+    Set<String> holders = new HashSet<>();
+    manifest.files().forEach(file -> holders.addAll(file.holders()));
+    return holders;
   }
 
   private void advance(Pass open) {

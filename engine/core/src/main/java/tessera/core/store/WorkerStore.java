@@ -41,6 +41,9 @@ import tessera.protocol.spi.Scheduler;
  * that are gone, and a disk that has failed or hangs. Runs on the event loop.
  */
 public final class WorkerStore {
+  /** Within the state directory. */
+  public static final String DIRECTORY = "checkpoint-files";
+
   private static final Logger LOG = LoggerFactory.getLogger(WorkerStore.class);
   private static final int READS_AT_ONCE = 4;
 
@@ -84,7 +87,7 @@ public final class WorkerStore {
   public WorkerStore(Environment environment, RequestClient requests, String stateDirectory) {
     files = environment.files();
     scheduler = environment.scheduler();
-    root = stateDirectory + "/checkpoint-files";
+    root = stateDirectory + "/" + DIRECTORY;
     scope = new Scope(scheduler, failure -> LOG.warn("{}: {}", root, failure.message()));
     reads = new TaskQueue(scope, "fetch", READS_AT_ONCE);
     this.requests = requests;

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.function.Consumer;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message;
+import tessera.protocol.Message.HandOver;
 import tessera.protocol.spi.Scheduler;
 
 /**
@@ -20,12 +21,13 @@ final class Notice {
   /** Longer than a change of leader takes. Without a leader nothing can be handed over. */
   private static final int LEADERLESS_TICKS = 8 * Ticks.PER_SECOND;
 
-  private Consumer<String> exit = _ -> {};
+  private Consumer<Departure> exit = _ -> {};
   private boolean given;
+  private HandOver handOver = HandOver.PENDING;
   private int ticksWithoutLeader = LEADERLESS_TICKS;
 
   /** {@code exit} is told once why the process should end now. */
-  void give(Scheduler scheduler, Duration grace, Consumer<String> exit) {
+  void give(Scheduler scheduler, Duration grace, Consumer<Departure> exit) {
     if (!given) {
       given = true;
       this.exit = exit;
@@ -39,7 +41,8 @@ final class Notice {
 
   void follow(Message.Directive directive) {
     ticksWithoutLeader = 0;
-    if (directive.released()) {
+    handOver = directive.handOver();
+    if (handOver == HandOver.RELEASED) {
       leave("it has handed over its work and its copies");
     }
   }
@@ -52,8 +55,8 @@ final class Notice {
   }
 
   private void leave(String why) {
-    Consumer<String> once = exit;
+    Consumer<Departure> once = exit;
     exit = _ -> {};
-    once.accept(why);
+    once.accept(new Departure(why, handOver));
   }
 }

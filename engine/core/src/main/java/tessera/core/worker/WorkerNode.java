@@ -77,7 +77,7 @@ public final class WorkerNode {
   }
 
   /** Hands over what it can within the grace, and then tells {@code exit} why it should end. */
-  public void leave(Duration grace, Consumer<String> exit) {
+  public void leave(Duration grace, Consumer<Departure> exit) {
     notice.give(environment.scheduler(), grace, exit);
   }
 

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import tessera.testkit.world.Machine;
 
 /** The lasting effects of the faults so far. Invariants allow for what no system could hide. */
@@ -25,6 +26,14 @@ public final class Damage {
   int storeOutages;
   long storeBackNanos = -1;
   boolean pathBrokenForGood;
+  Consumer<Machine> onRelease = _ -> {};
+
+  /**
+   * Sets what runs just before the disk of a worker that left with the leader's consent is erased.
+   */
+  public void beforeErasingReleased(Consumer<Machine> check) {
+    onRelease = check;
+  }
 
   public boolean isGoneForGood(Machine machine) {
     return goneForGood.contains(machine);

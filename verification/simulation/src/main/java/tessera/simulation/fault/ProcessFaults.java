@@ -5,6 +5,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import tessera.protocol.Message.HandOver;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
 import tessera.protocol.Reply;
@@ -123,7 +124,8 @@ final class ProcessFaults {
   }
 
   /**
-   * Some workers leave together and come back. A short grace ends them halfway, as a kill would.
+   * Some workers leave together and come back, with empty disks if they were released. A short
+   * grace ends them halfway, as a kill would.
    */
   private static void giveNotice(FaultInstance fault) {
     for (Machine worker : fault.cluster().workers()) {
@@ -134,8 +136,13 @@ final class ProcessFaults {
             .giveNotice(
                 worker,
                 Duration.ofNanos(fault.nanos()),
-                why -> {
-                  fault.world().log("  " + worker + " exits: " + why);
+                departure -> {
+                  fault.world().log("  " + worker + " exits: " + departure);
+                  if (departure.handOver() == HandOver.RELEASED) {
+                    fault.world().reach("a released worker's disk was erased");
+                    fault.damage().onRelease.accept(worker);
+                    worker.disk().erase();
+                  }
                   fault.cluster().start(worker);
                 });
       }

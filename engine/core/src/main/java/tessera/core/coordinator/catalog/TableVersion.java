@@ -91,7 +91,7 @@ final class TableVersion implements Dataset.Owner {
 
   /** The info, with the copies that there are now. */
   TableInfo describe() {
-    return contents.info.withCopies(dataset.fewestSoundCopies());
+    return contents.info.withCopies(dataset.fewestReadableCopies());
   }
 
   Manifest manifest() {

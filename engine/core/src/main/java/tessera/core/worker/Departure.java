@@ -1,0 +1,6 @@
+package tessera.core.worker;
+
+import tessera.protocol.Message.HandOver;
+
+/** Why a worker that has given notice should end now, and what the leader last told it. */
+public record Departure(String why, HandOver handOver) {}
