@@ -7,6 +7,7 @@ import java.util.List;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
 import tessera.simulation.fault.Damage;
+import tessera.simulation.invariant.EpochsStartFromOneRecord;
 import tessera.simulation.invariant.JobsFinish;
 import tessera.simulation.invariant.LostCopiesAreMadeAgain;
 import tessera.simulation.invariant.NothingReportsAViolation;
@@ -37,10 +38,12 @@ final class FailureChecker {
     world = cluster.world();
     saved = new SavedMeansDurable(cluster, damage);
     jobsFinish = new JobsFinish(world);
+    var epochs = new EpochsStartFromOneRecord(cluster);
     for (Workload workload : workloads) {
       Submission job = workload.submission();
       workload.watch(damage);
       job.onEvent(event -> saved.checkEvent(job.spec().name(), event));
+      job.onEvent(event -> epochs.checkEvent(job.spec().name(), event));
       job.onEvent(new NothingReportsAViolation(world)::checkEvent);
       job.onEvent(
           event -> event.get("kept_parts").ifPresent(_ -> world.reach("output parts were kept")));
@@ -83,7 +86,8 @@ final class FailureChecker {
 
   private static boolean isFromStore(Failure failure) {
     return failure.message().contains("No space left")
-        || failure.message().contains("Connection refused");
+        || failure.message().contains("Connection refused")
+        || failure.message().matches("(?s).*" + World.SHARED + "/\\S*: Input/output error.*");
   }
 
   boolean isBeyondRepair(Workload workload) {

@@ -92,8 +92,13 @@ public final class Simulation {
   /** The same, and half of the faults are {@link Fault#lostCopies}. */
   public static final long FIRST_LOST_BUILDING_SEED = 56_000_000_000L;
 
+  /** In the billion seeds from this one, half of the faults are {@link Fault#returningFiles}. */
+  public static final long FIRST_RETURNING_FILES_SEED = 63_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
+          FIRST_RETURNING_FILES_SEED,
+          Fault.returningFiles(),
           FIRST_LOST_COPIES_SEED,
           Fault.lostCopies(),
           FIRST_LOST_BUILDING_SEED,

@@ -138,6 +138,14 @@ public class SimulationTest {
   }
 
   @Test
+  void filesThatReturnTooLateChangeNoAnswer() {
+    long first = Simulation.FIRST_RETURNING_FILES_SEED;
+    Seeds seeds = Seeds.run(first, first + 59, 5);
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached()).containsKeys("event: checkpoint_lost", "a fault ended on a write");
+  }
+
+  @Test
   void deposedLeadersGiveNoStaleVersions() {
     long first = Simulation.FIRST_DEPOSED_LEADER_SEED;
     Seeds seeds = Seeds.run(first, first + 49, 5);

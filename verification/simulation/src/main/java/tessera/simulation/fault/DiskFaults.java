@@ -38,18 +38,19 @@ final class DiskFaults {
   }
 
   static void takeStoreDown(FaultInstance fault) {
+    fault.afterwards(asStoreOutage(fault, fault.world().shared().health().takeDown()));
+  }
+
+  /** Notes that the store cannot be read, until the returned action has brought it back. */
+  static Runnable asStoreOutage(FaultInstance fault, Runnable bringBack) {
     Damage damage = fault.damage();
+    damage.storeFailed = true;
     damage.storeOutages++;
-    failStore(
-        fault,
-        store -> {
-          Runnable bringBack = store.takeDown();
-          return () -> {
-            bringBack.run();
-            damage.storeOutages--;
-            damage.storeBackNanos = fault.world().eventQueue().now();
-          };
-        });
+    return () -> {
+      bringBack.run();
+      damage.storeOutages--;
+      damage.storeBackNanos = fault.world().eventQueue().now();
+    };
   }
 
   private static void slowDown(FaultInstance fault) {

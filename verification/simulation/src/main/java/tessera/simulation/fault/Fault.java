@@ -23,6 +23,11 @@ public record Fault(String name, Consumer<FaultInstance> effect) {
     return LostCopyFaults.ALL;
   }
 
+  /** Faults that hide a checkpoint's files until the job stops waiting for them. */
+  public static List<Fault> returningFiles() {
+    return ReturningFileFaults.ALL;
+  }
+
   /** Disks that die, hang or lose files under live workers. */
   public static List<Fault> failingDisks() {
     return FailingDiskFaults.ALL;

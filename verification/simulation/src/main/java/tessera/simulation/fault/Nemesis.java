@@ -5,10 +5,12 @@ import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.world.Disk;
 import tessera.testkit.world.Machine;
@@ -20,21 +22,28 @@ import tessera.testkit.world.World;
  * Injects a run's faults; the name is Jepsen's. At random times, nearly all faults would hit a
  * cluster that is waiting for a timeout. So each is instead triggered by some number of tasks, file
  * writes or metadata writes, and often hits the machine that triggered it. That way loading,
- * saving, recovering and publishing get their share, however short they are.
+ * saving, recovering and publishing get their share, however short they are. For the same reason
+ * some faults end on a metadata write, and not on a timer.
  */
 public final class Nemesis implements Observer {
+  /** Longer than a batch job waits for its checkpoint. */
+  private static final long LONGEST_WAIT = 40 * SECOND;
+
   private final Cluster cluster;
   private final World world;
   private final SeededRandom random;
   private final List<Fault> faults;
   private final Damage damage = new Damage();
   private final Map<Machine, Runnable> backups = new HashMap<>();
+  private final List<AwaitedWrite> awaitedWrites = new ArrayList<>();
   private int faultsLeft;
   private int undosLeft;
   private int armings;
   private boolean aimsAtLoads;
   private Moment awaited = Moment.TASK;
   private long countdown;
+
+  private record AwaitedWrite(String keyPrefix, Runnable undo) {}
 
   private enum Moment {
     TASK(100),
@@ -107,6 +116,21 @@ public final class Nemesis implements Observer {
               undosLeft--;
               undo.run();
             });
+  }
+
+  /**
+   * Undoes a fault when an entry of the metadata store is next written or erased, if one soon is.
+   */
+  void onWriteOf(String keyPrefix, Runnable undo) {
+    AwaitedWrite write = new AwaitedWrite(keyPrefix, undo);
+    awaitedWrites.add(write);
+    later(LONGEST_WAIT, () -> end(write));
+  }
+
+  private void end(AwaitedWrite write) {
+    if (awaitedWrites.remove(write)) {
+      write.undo.run();
+    }
   }
 
   private void arm() {
@@ -188,5 +212,12 @@ public final class Nemesis implements Observer {
   @Override
   public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
     count(Moment.METADATA_WRITE, leader);
+    for (AwaitedWrite write : awaitedWrites) {
+      if (Stream.concat(puts.keySet().stream(), deletes.stream())
+          .anyMatch(key -> key.startsWith(write.keyPrefix))) {
+        world.reach("a fault ended on a write");
+        later(random.span(MICROSECOND, 100 * MILLISECOND), () -> end(write));
+      }
+    }
   }
 }

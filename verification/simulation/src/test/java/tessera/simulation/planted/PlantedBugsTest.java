@@ -113,6 +113,13 @@ class PlantedBugsTest {
               "Stream.of(recorded.filter(_ -> recording.isEmpty()).stream(), recording.stream()",
               "SavedMeansDurable"),
           new PlantedBug(
+              "an epoch that begins while its checkpoint is being erased",
+              "core/store/Dataset",
+              "return !recording.isEmpty();",
+              "return recording.stream().anyMatch(Optional::isPresent);",
+              "EpochsStartFromOneRecord",
+              Simulation.FIRST_RETURNING_FILES_SEED),
+          new PlantedBug(
               "a re-replication recorded after its first copy",
               "core/store/CopyScheduler",
               "durableCopies == targets.size()",
