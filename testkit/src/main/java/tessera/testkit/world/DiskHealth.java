@@ -10,6 +10,8 @@ public final class DiskHealth {
   private int readFailures;
   private int namedFileFailures;
   private long stalledUntil;
+  private String stalledDirectory = "";
+  private long directoryStalledUntil;
   private int slowness = 1;
 
   DiskHealth(World world) {
@@ -48,6 +50,18 @@ public final class DiskHealth {
   /** Makes every operation that starts from now on hang until this much time has passed. */
   public void stall(long nanos) {
     stalledUntil = Math.max(stalledUntil, world.eventQueue().now() + nanos);
+  }
+
+  /** The same for the files under one directory. */
+  public void stallUnder(String directory, long nanos) {
+    stalledDirectory = directory;
+    directoryStalledUntil = world.eventQueue().now() + nanos;
+  }
+
+  long stallNanosAt(String location) {
+    return location.startsWith(stalledDirectory)
+        ? Math.max(0, directoryStalledUntil - world.eventQueue().now())
+        : 0;
   }
 
   void requireUp(String location) throws IOException {

@@ -21,7 +21,7 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
     if (disk.equals(machine.disk())) {
       world.running().blockOnDisk(disk.health().operationNanos());
     } else {
-      world.running().block(disk.health().operationNanos());
+      world.running().block(disk.health().stallNanosAt(location) + disk.health().operationNanos());
     }
     disk.health().requireUp(location);
     disk.health().requireNamedFiles(location);

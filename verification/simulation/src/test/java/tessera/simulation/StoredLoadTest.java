@@ -2,8 +2,10 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -116,8 +118,35 @@ class StoredLoadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void moveDoesNotWaitForAStoreThatHangs(String ids) {
+    SingleJobRun.Ending ending =
+        run(
+            ids,
+            40,
+            (cluster, job) ->
+                job.onRound(
+                    8,
+                    () -> {
+                      cluster.world().shared().health().stallUnder(STORE, 20 * SECOND);
+                      cluster.giveNotice(cluster.workers().get(1), Duration.ofSeconds(25), _ -> {});
+                    }));
+
+    assertThat(ending.events())
+        .filteredOn(event -> event.kind().equals("moved"))
+        .first()
+        .matches(event -> Double.parseDouble(event.get("seconds").orElseThrow()) < 5);
+  }
+
   private static SingleJobRun.Ending run(String ids, BiConsumer<Cluster, Submission> prepare) {
-    List<String> options = List.of(("--input=links --iterations=12 --ids=" + ids).split(" "));
+    return run(ids, 12, prepare);
+  }
+
+  private static SingleJobRun.Ending run(
+      String ids, int rounds, BiConsumer<Cluster, Submission> prepare) {
+    List<String> options =
+        List.of("--input=links --iterations=%d --ids=%s".formatted(rounds, ids).split(" "));
     return new SingleJobRun(PageRank::new, options, files(!ids.equals("numbers")))
         .run(
             WORKERS,

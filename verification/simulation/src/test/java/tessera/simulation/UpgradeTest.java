@@ -22,6 +22,7 @@ import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
+import tessera.core.store.StoreCopy;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
@@ -49,6 +50,8 @@ class UpgradeTest {
 
   /** What each round adds. It stands for a release that reads the input differently. */
   private long step = 1;
+
+  private String store = "";
 
   @ParameterizedTest(name = "the cluster dies after {0} writes")
   @ValueSource(ints = {0, 1, 2, 3, 4, 5})
@@ -88,6 +91,24 @@ class UpgradeTest {
 
     await(() -> job.state() == JobState.DONE);
     assertThat(job.events()).filteredOn(event -> event.kind().equals("checkpoint_lost")).hasSize(1);
+  }
+
+  @Test
+  void batchJobNeverTurnsToTheStoresCopyFromBeforeTheUpgrade() {
+    store = World.SHARED + "/store";
+    submit("job", "--output", OUTPUT);
+    await(this::storeHasACopy);
+    stop();
+    OldStore.setFormat(cluster, 9);
+    cluster.controllers().forEach(cluster::start);
+
+    await(() -> keysUnder("checkpoint-").isEmpty() && !storeHasACopy());
+  }
+
+  private boolean storeHasACopy() {
+    return keysUnder(StoreCopy.KEY).stream()
+        .map(key -> Wire.decode(StoreCopy.Recorded.class, cluster.ensemble().metadata().get(key)))
+        .anyMatch(recorded -> recorded.copy().isPresent());
   }
 
   @Test
@@ -149,7 +170,7 @@ class UpgradeTest {
     cluster.offer(name, () -> this::sum);
     var spec =
         new JobSpec(name, 1, name, new byte[0], List.of(options), World.SHARED, 3, 1, "", 3, 0);
-    Submission submission = new Submission(cluster, spec);
+    Submission submission = new Submission(cluster, spec.withStore(store));
     submission.submit();
     return submission;
   }

@@ -431,7 +431,10 @@ public final class DriverEpoch {
         // A serving job's input is in its checkpoint.
         return StoreLayout.of(plan.spec())
             .filter(_ -> !plan.savesInput())
-            .map(layout -> new StorePlace(layout.results() + "/" + input, resumesLoad));
+
+            // Another build may parse the same files otherwise.
+            .map(layout -> "%s/%08x.%d".formatted(layout.results(), Frames.BUILD, input))
+            .map(prefix -> new StorePlace(prefix, resumesLoad));
       }
 
       @Override

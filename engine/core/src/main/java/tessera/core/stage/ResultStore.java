@@ -60,6 +60,9 @@ final class ResultStore {
   /** Those that are waiting or running. The driver asks again for all that it does not find. */
   private final Set<Name> unfinished = new HashSet<>();
 
+  /** Those that this worker has written to the store, or read from it. */
+  private final Set<Name> inStore = new HashSet<>();
+
   private int running;
   private CompletableFuture<Boolean> uploadEnded = new CompletableFuture<>();
   private volatile boolean closed;
@@ -76,14 +79,25 @@ final class ResultStore {
   }
 
   private void upload(String prefix, long stage, int task, Supplier<List<Block>> blocks) {
-    List<Block> now = blocks.get();
-    Name name = new Name(stage, task, now.getFirst().tag(), ResultFile.bytesOf(now), 0);
+    Name name = nameOf(stage, task, blocks.get());
     synchronized (this) {
       if (!unfinished.add(name)) {
         return;
       }
     }
     enqueue(new Upload(name, prefix, blocks, 1));
+  }
+
+  private static Name nameOf(long stage, int task, List<Block> blocks) {
+    return new Name(stage, task, blocks.getFirst().tag(), ResultFile.bytesOf(blocks), 0);
+  }
+
+  private synchronized boolean isInStore(Name name) {
+    return inStore.contains(name);
+  }
+
+  private synchronized void noteInStore(Name name) {
+    inStore.add(name);
   }
 
   private void enqueue(Upload upload) {
@@ -146,6 +160,7 @@ final class ResultStore {
     try (FileStore.Writer file = environment.files().createUncached(location)) {
       ResultFile.write(content, new BufferedOutputStream(file, BUFFER_BYTES));
       file.commit();
+      noteInStore(of);
       return true;
     } catch (IOException | RuntimeException e) {
       if (!blocks.get().isEmpty()) {
@@ -176,7 +191,8 @@ final class ResultStore {
         return;
       }
       switch (Wire.decode(StoreCommand.class, command)) {
-        case StoreCommand.Upload(var wanted) -> wanted.forEach(this::uploadIfWorthIt);
+        case StoreCommand.Upload(var wanted, boolean lacking) ->
+            wanted.forEach(each -> uploadIfWorthIt(each, lacking));
         case StoreCommand.UploadPlan(byte[] decisions) -> {
           try (LocalFile none = localFiles.create()) {
             List<Block> blocks = List.of(new Block(PLAN, 0, 0, 0, 0, none.wrap(decisions)));
@@ -208,8 +224,11 @@ final class ResultStore {
       return Wire.combine(Report.class, report, other, Report::with);
     }
 
-    private void uploadIfWorthIt(StoreCommand.Wanted wanted) {
+    private void uploadIfWorthIt(StoreCommand.Wanted wanted, boolean lacking) {
       Result result = results.get(wanted.stage(), wanted.task());
+      if (!lacking && isInStore(nameOf(wanted.stage(), wanted.task(), result.blocks()))) {
+        return;
+      }
       if (wanted.always()
           || result.nanos
               > LEAST_NANOS_PER_BYTE * ResultFile.bytesOf(result.blocks()) + LEAST_NANOS) {
@@ -253,6 +272,7 @@ final class ResultStore {
         if (!blocks.isEmpty()) {
           Result result = Result.Writer.copy(blocks);
           results.put(name.stage(), name.task(), result);
+          noteInStore(nameOf(name.stage(), name.task(), result.blocks()));
           Holding held = Holding.of(name.stage(), name.task(), worker, result);
           reports.add(new Report(List.of(), new byte[0], List.of(held)));
         }

@@ -2,6 +2,7 @@ package tessera.core.stage;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,7 +22,8 @@ import tessera.core.input.PagePool;
  * The results that one worker holds. Safe for any thread.
  *
  * <p>A stage's results lie one after another in a few files, one for each task that ran at once,
- * since an open file takes descriptors and a buffer. A file goes when no result has a block in it.
+ * since an open file takes descriptors and a buffer. A file goes when no result has a block in it,
+ * and nobody has pinned it.
  */
 final class Results {
   /** So much of the heap may hold results. The rest are left to the page cache and the disk. */
@@ -33,6 +35,9 @@ final class Results {
 
   /** By stage, the files that no task is writing. */
   private final Map<Long, Deque<LocalFile>> idle = new HashMap<>();
+
+  /** The files that are being read beside the steps, once for each reader. */
+  private final List<LocalFile> pinned = new ArrayList<>();
 
   private final PagePool pool = new PagePool();
   private long heapLimit = -1;
@@ -103,6 +108,29 @@ final class Results {
     return files.contains(file);
   }
 
+  /** Lets these results be read, even if they are dropped, until the returned action is run. */
+  synchronized Runnable pin(Collection<Result> read) {
+    List<LocalFile> own =
+        read.stream()
+            .flatMap(result -> result.blocks().stream())
+            .map(block -> block.bytes().file())
+            .distinct()
+            .toList();
+    pinned.addAll(own);
+    return () -> unpin(own);
+  }
+
+  private synchronized void unpin(List<LocalFile> own) {
+    own.forEach(pinned::remove);
+    own.stream().filter(file -> !files.contains(file)).forEach(this::closeUnlessPinned);
+  }
+
+  private void closeUnlessPinned(LocalFile file) {
+    if (!pinned.contains(file)) {
+      file.close();
+    }
+  }
+
   /** Only while no task runs. */
   synchronized void drop(long[] stages) {
     for (long stage : stages) {
@@ -123,7 +151,7 @@ final class Results {
     for (Map<Integer, Result> results : byStage.values()) {
       results.values().forEach(each -> each.blocks().forEach(b -> used.add(b.bytes().file())));
     }
-    files.stream().filter(file -> !used.contains(file)).forEach(LocalFile::close);
+    files.stream().filter(file -> !used.contains(file)).forEach(this::closeUnlessPinned);
     files.retainAll(used);
     idle.values().forEach(each -> each.retainAll(used));
   }
@@ -144,11 +172,11 @@ final class Results {
     return files.stream().mapToLong(LocalFile::bytes).sum();
   }
 
-  /** Only while nobody reads or writes a result. The pool can give back only all of its memory. */
+  /** Only while no task runs. The pool can give back only all of its memory. */
   synchronized void makeWay(long heapBytes) {
     if (pool.bytes() > heapBytes) {
       heapLimit = 0;
-      files.forEach(LocalFile::leavePool);
+      files.stream().filter(file -> !pinned.contains(file)).forEach(LocalFile::leavePool);
     }
     files.forEach(LocalFile::yieldCache);
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
@@ -31,6 +32,12 @@ public final class StageRunner {
   @FunctionalInterface
   public interface Content {
     void writeTo(Result.Writer result) throws IOException;
+  }
+
+  /** Reads results, by their tasks. */
+  @FunctionalInterface
+  public interface Reader {
+    void read(SortedMap<Integer, Result> results) throws IOException;
   }
 
   final LocalFiles files;
@@ -155,7 +162,26 @@ public final class StageRunner {
     }
   }
 
-  /** A result, if this worker holds it. Callable from any thread, and in rounds. */
+  /** Reads those of some results that are here, although a step may drop them meanwhile. */
+  public void readBesideSteps(long stage, int[] tasks, Reader reader) throws IOException {
+    SortedMap<Integer, Result> found = new TreeMap<>();
+    Runnable unpin;
+    synchronized (results) {
+      for (int task : tasks) {
+        results.find(stage, task).ifPresent(result -> found.put(task, result));
+      }
+      unpin = results.pin(found.values());
+    }
+    try {
+      reader.read(found);
+    } finally {
+      unpin.run();
+    }
+  }
+
+  /**
+   * A result, if this worker holds it. Any thread may ask, but only a step or a round may read it.
+   */
   public Optional<Result> result(long stage, int task) {
     return results.find(stage, task);
   }
@@ -171,7 +197,7 @@ public final class StageRunner {
 
   /**
    * Before rounds: leaves the page cache to other files, and moves the results to the disk if they
-   * take more of the heap than this. Nobody may be reading any.
+   * take more of the heap than this. Those that are {@linkplain #readBesideSteps being read} stay.
    */
   public void makeWay(long heapBytes) {
     live.stopAll();

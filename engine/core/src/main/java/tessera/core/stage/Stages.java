@@ -147,6 +147,11 @@ public final class Stages {
     run(_ -> {}, stage);
   }
 
+  /** Whether this epoch has had to list the store, or knows it to be empty. */
+  public boolean knowsStore() {
+    return stored.isListed();
+  }
+
   /** The results that are nowhere, but would be stored if a worker had them. */
   public int[] wantedForCopies(Stage stage) {
     return IntStream.range(0, stored.isStored(stage) ? stage.tasks() : 0)

@@ -10,8 +10,13 @@ import tessera.core.spi.FileStore;
 
 /** What {@link StoredResults} tells a worker's {@link ResultStore}. */
 sealed interface StoreCommand {
-  /** Copy these results of yours in the background. */
-  record Upload(List<Wanted> results) implements StoreCommand {}
+  /**
+   * Copy these results of yours in the background.
+   *
+   * @param lacking whether the store is known to lack them. If not, leave out those that you have
+   *     copied to it or from it
+   */
+  record Upload(List<Wanted> results, boolean lacking) implements StoreCommand {}
 
   /** Copy all of the load's decisions, so encoded, in the background. */
   record UploadPlan(byte[] decisions) implements StoreCommand {}

@@ -74,6 +74,11 @@ final class StoredResults {
         .findFirst();
   }
 
+  /** Whether this epoch knows what the store holds, so that asking takes no step. */
+  boolean isListed() {
+    return listed;
+  }
+
   /** Whether a result is in the store, or on its way there. */
   boolean has(Stage stage, int task) {
     return uploaded.contains(new Key(stage.identity(), task)) || find(stage, task).isPresent();
@@ -89,7 +94,7 @@ final class StoredResults {
     steps.progressed(read.size());
   }
 
-  /** Has workers begin to copy those of the stages' results that the store lacks. */
+  /** Has workers begin to copy those of the stages' results that the store may lack. */
   void upload(Collection<Stage> stages) {
     Map<Integer, List<StoreCommand.Wanted>> byWorker = new TreeMap<>();
     for (Stage stage : stages.stream().filter(this::isStored).toList()) {
@@ -97,7 +102,7 @@ final class StoredResults {
         Optional<Holding> held = holdings.of(stage, task);
         if (held.isPresent()
             && uploaded.add(new Key(stage.identity(), task))
-            && find(stage, task).isEmpty()) {
+            && (!listed || find(stage, task).isEmpty())) {
           byWorker
               .computeIfAbsent(held.get().worker(), _ -> new ArrayList<>())
               .add(
@@ -107,7 +112,7 @@ final class StoredResults {
       }
     }
     if (!byWorker.isEmpty()) {
-      run(byWorker, StoreCommand.Upload::new);
+      run(byWorker, wanted -> new StoreCommand.Upload(wanted, listed));
     }
   }
 
@@ -129,6 +134,7 @@ final class StoredResults {
 
   private byte[] list(boolean forPlan) {
     listed = true;
+    steps.doing("listing the store");
     StoreCommand.Report report = run(Map.of(0, forPlan), StoreCommand.Look::new);
     report.files().forEach(it -> files.computeIfAbsent(keyOf(it), _ -> new ArrayList<>()).add(it));
     return report.plan();

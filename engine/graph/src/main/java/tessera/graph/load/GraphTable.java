@@ -21,6 +21,7 @@ import tessera.api.Row;
 import tessera.core.input.LocalFiles;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.stage.Result;
 import tessera.core.stage.ResultCopies;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
@@ -282,7 +283,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
     if (handover.isSpare()
         && builder != null
         && handover.placement().partitionsOf(handover.worker()).length == 0) {
-      warmUp(adopted, threads);
+      runner.readBesideSteps(builtStage, adopted, rows -> warmUp(rows, threads));
     }
     if (!Arrays.stream(adopted).allMatch(this::holdsResultOf)) {
       return false;
@@ -420,13 +421,9 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   /** Drafts some of the partitions whose rows are here, only so that the code gets compiled. */
-  private void warmUp(int[] spares, TaskThreads threads) throws IOException {
+  private void warmUp(Map<Integer, Result> spares, TaskThreads threads) throws IOException {
     List<StoredRows> rows = new ArrayList<>();
-    for (int each : spares) {
-      runner
-          .result(builtStage, each)
-          .ifPresent(result -> rows.add(new StoredRows(each, result, input.weighted())));
-    }
+    spares.forEach((each, result) -> rows.add(new StoredRows(each, result, input.weighted())));
     GraphBuilder scratch = newBuilder(local().partitioning(), local().budget().heapBytes());
     try {
       scratch.draft(rows.stream().limit(threads.count()).toList(), hasWeights, threads);

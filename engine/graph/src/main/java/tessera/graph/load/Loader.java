@@ -113,6 +113,8 @@ final class Loader {
   /** Those that the last partitions are built from, if this epoch has needed to know. */
   private List<RowStage> finalRows = List.of();
 
+  private boolean isFirstLoad;
+
   Loader(
       Graph.Reservation reservation,
       GraphInput input,
@@ -130,6 +132,7 @@ final class Loader {
   }
 
   InputTable.Loaded load(Optional<Partitioning> fixedRanges) throws IOException {
+    isFirstLoad = true;
     RowSource.Scanned scanned = source.scan(stages);
     double[] speeds = Shares.trusted(scanned.speeds());
     List<RowStage> rows = scanned.rows();
@@ -417,7 +420,9 @@ final class Loader {
 
   /** If the job has a store, has the files written that it lacks. Says whether there were any. */
   private boolean storeFiles(Stage files) {
-    int[] wanted = keepsRows(input) ? new int[0] : stages.wantedForCopies(files);
+    // An epoch that has needed nothing from the store must not wait for it.
+    boolean looks = !keepsRows(input) && (isFirstLoad || stages.knowsStore());
+    int[] wanted = looks ? stages.wantedForCopies(files) : new int[0];
     if (wanted.length > 0) {
       steps.doing(WRITING_FILES);
       run(new Command.WriteFiles(wanted));

@@ -87,12 +87,13 @@ final class Numbering {
 
   /**
    * A stage whose tasks call {@link MergeBuckets#forEachRun}. Its inputs are the runs' uses and the
-   * buckets.
+   * buckets. The batches depend on who held the runs, so another plan's results must not count.
    *
    * @param withUses gives the stage that has the uses, from that of the runs
    */
   Stage forEachRun(String kind, UnaryOperator<Stage> withUses) throws IOException {
     return Stage.of(kind, Wire.encode(long[].class, firstIds()), cut.batches.size())
+        .identifiedBy(Stage.hash(0, Wire.encode(Cut.class, cut)))
         .withArguments(task -> Wire.encode(Batch.class, cut.batches.get(task)))
         .withCosts(task -> cut.batches.get(task).keys())
         .reading(withUses.apply(source.stage()), task -> cut.batches.get(task).tasks())

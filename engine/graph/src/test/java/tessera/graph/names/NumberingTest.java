@@ -72,6 +72,7 @@ class NumberingTest {
   private final Worker driver = new Worker();
   private long heapBytes = 1L << 32;
   private long itemsLeft = Long.MAX_VALUE;
+  private long edgesLeft = Long.MAX_VALUE;
   private boolean stealing;
   private boolean byHost;
   private EdgeOptions options = EdgeOptions.NONE;
@@ -228,6 +229,31 @@ class NumberingTest {
       }
     }
     assertThat(ended).isBetween(80, 190);
+  }
+
+  @Test
+  void rowsOfTwoPlansThatBatchTheirRunsDifferentlyDoNotMix() throws IOException {
+    // Files of one size are read in order.
+    IntStream.range(1000, 4000).forEach(page -> edges.add(new Edge(url(page), url(page + 1))));
+    write("edges", edges, 100);
+    List<List<Worker>> clusters = new ArrayList<>();
+    for (int plan = 0; plan < 6; plan++) {
+      workers.clear();
+      addWorkers(1);
+      // The second worker joins after some files, so each plan has other holders.
+      edgesLeft = 300 + 70L * plan;
+      tryEpoch(Optional.empty());
+      workers.addFirst(new Worker());
+      epoch(Optional.empty());
+      clusters.add(List.copyOf(workers));
+    }
+
+    for (int plan = 0; plan < clusters.size(); plan++) {
+      workers.clear();
+      workers.add(clusters.get(plan).getFirst());
+      workers.addFirst(clusters.get((plan + 1) % clusters.size()).getFirst());
+      epoch(Optional.empty());
+    }
   }
 
   @Test
@@ -509,8 +535,7 @@ class NumberingTest {
                 GraphInput.Ids.TEXT,
                 options,
                 new GraphInput.Changes(locations.subList(1, locations.size()), Optional.empty()));
-        GraphInput counted =
-            options.rows() ? pages : pages.filter(List.of("0"), _ -> ++edgesRead > 0);
+        GraphInput counted = options.rows() ? pages : pages.filter(List.of("0"), _ -> countEdge());
         GraphInput input = byHost ? counted.groupBy(Hosts::of) : counted;
         Graph graph = new Graph(0, "links", input, Graph.Reservation.NONE);
         table =
@@ -525,6 +550,14 @@ class NumberingTest {
                 });
       }
       return table;
+    }
+
+    private boolean countEdge() {
+      if (edgesLeft-- == 0) {
+        throw new Aborted();
+      }
+      edgesRead++;
+      return true;
     }
 
     List<Edge> edgesOf(int partition, Speller speller) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tessera.core.stage.Requests;
 import tessera.core.step.Aborted;
@@ -114,7 +115,17 @@ public final class FakeSteps implements Steps {
     }
   }
 
-  private final class FakeThreads implements TaskThreads, TaskThread {
+  /** Threads that make ready for a move, and whose requests are answered by a function. */
+  TaskThreads besideSteps(UnaryOperator<byte[]> giver) {
+    return new FakeThreads(0) {
+      @Override
+      public CompletableFuture<byte[]> ask(int other, byte[] request) {
+        return CompletableFuture.completedFuture(giver.apply(request));
+      }
+    };
+  }
+
+  private class FakeThreads implements TaskThreads, TaskThread {
     private final int worker;
     private int index;
 

@@ -31,7 +31,9 @@ import tessera.core.input.LocalFiles;
 import tessera.core.input.MemoryCheck;
 import tessera.core.spi.LocalDisk;
 import tessera.core.step.Aborted;
+import tessera.core.step.Handover;
 import tessera.core.step.InputTable.Loaded;
+import tessera.core.step.TaskThreads;
 import tessera.formats.Storage;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -47,6 +49,7 @@ import tessera.graph.load.GraphFiles;
 import tessera.graph.load.GraphTable;
 import tessera.graph.view.ListedEdges.Edge;
 import tessera.protocol.Failure;
+import tessera.protocol.Placement;
 
 class GraphTableTest {
   private static final long[] EDGE_IDS = {0, 1, -1, -2, Long.MIN_VALUE, Long.MAX_VALUE};
@@ -563,6 +566,39 @@ class GraphTableTest {
     assertThat(source.edgesRead)
         .isBetween(changed ? 60_000L : 27_000L, changed ? 60_000L : 33_000L);
     new Probe(source, input).check(steps);
+  }
+
+  @Test
+  void rowsMayBeDroppedWhileAWorkerWithoutPartitionsWarmsUpOnThem() throws IOException {
+    IntStream.range(0, 100_000).forEach(i -> source.add(Bits.fold(0, i), Bits.fold(1, i)));
+    List<GraphTable> workers = workers(1);
+    FakeSteps steps = new FakeSteps(workers, evenly(4, 1), random);
+    table().load(steps, Optional.empty());
+    GraphTable spare = workers.getFirst();
+
+    // A step drops all results just when several threads begin to read rows.
+    TaskThreads threads = steps.besideSteps(spare::handOver);
+    TaskThreads disturbed =
+        new TaskThreads() {
+
+          @Override
+          public int count() {
+            return threads.count();
+          }
+
+          @Override
+          public void forEach(int items, Work work) throws IOException {
+            if (items > 1) {
+              GraphTable.stagesOf(steps).dropUnused();
+            }
+            threads.forEach(items, work);
+          }
+        };
+    Placement ownedByOther = new FakeSteps(workers(2), new int[] {1, 1, 1, 1}, random).placement();
+    spare.prepare(new Handover(ownedByOther, 0, new int[4], new int[] {0, 1}, false), disturbed);
+
+    assertThat(GraphTable.stagesOf(steps).isResumed()).as("any result is left").isFalse();
+    assertThat(spare.runner().heapBytes() + spare.runner().diskBytes()).isZero();
   }
 
   @Test

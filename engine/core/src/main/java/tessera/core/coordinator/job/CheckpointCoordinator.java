@@ -25,6 +25,7 @@ import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
 import tessera.core.store.SegmentSearch;
 import tessera.core.store.SharedFiles;
+import tessera.core.store.StoreCopy;
 import tessera.core.store.StoreLayout;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
@@ -99,6 +100,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
     StoreLayout.checkpointOf(metadata.spec())
         .filter(_ -> completion.mayRunAgain())
         .ifPresent(dataset::copyTo);
+    if (dataset.recorded().isEmpty()) {
+      // An upgrade erases a batch job's checkpoint, and leaves the copy.
+      dataset.storeCopy().ifPresent(StoreCopy::forget);
+    }
     history = new SavedHistory(metadata, dataset, pageBytes);
     state = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
     boolean serves = metadata.job().serves();
