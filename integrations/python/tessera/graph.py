@@ -161,8 +161,12 @@ class Graph:
         return [column["name"] for column in self.info()["columns"]]
 
     def drop(self) -> None:
-        """Removes the graph with its columns. Jobs that are reading it go on."""
-        self._transport.change("DELETE", path_of("graphs", self.name, version=self.info()["version"]))
+        """Removes the graph with its columns. Jobs that are reading it go on.
+
+        :raises Refused: if a job changes it during the call
+        """
+        info = self.info()
+        self._transport.change("DELETE", path_of("graphs", self.name, version=max(each["version"] for each in [info, *info["columns"]])))
 
     def drop_columns(self, *names: str) -> Graph:
         """Removes some columns."""

@@ -125,10 +125,13 @@ class PublishedTable:
         return self._make_live("promote", version=operator.index(version))
 
     def drop(self) -> None:
-        """Removes the table with all its versions. Jobs that are reading it go on."""
+        """Removes the table with all its versions. Jobs that are reading it go on.
+
+        :raises Refused: if it gets another version during the call
+        """
         if self._version:
             raise ValueError("one version cannot be dropped; drop cluster.table(name) to remove all")
-        self._transport.change("DELETE", self._path(version=self.info()["version"]))
+        self._transport.change("DELETE", self._path(version=max(each["version"] for each in self.versions())))
 
     def _make_live(self, action: str, **body: int) -> dict:
         live = (self._version or self.info())["version"]

@@ -18,9 +18,9 @@ final class Attach {
   private static final String OVERWRITE = "--overwrite";
 
   /** After a restart, workers need a moment to join. An HTTP client waits only a little longer. */
-  private static final int TABLE_POLLS = 32;
+  private static final int POLLS = 32;
 
-  private static final Duration TABLE_POLL = Duration.ofMillis(250);
+  private static final Duration POLL = Duration.ofMillis(250);
 
   private final ProtocolClient client;
   private final JobSpec wanted;
@@ -44,7 +44,8 @@ final class Attach {
     try {
       Reply.Specified found = (Reply.Specified) client.ask(new Request.Specify(wanted.name()));
       return Optional.of(found.spec())
-          .filter(job -> isSameJob(job, found.hasRelativePaths(), wanted));
+          .filter(job -> isSameJob(job, found.hasRelativePaths(), wanted))
+          .filter(job -> !found.serves() || hasSameSettings(job));
     } catch (RequestException e) {
       if (e.reason() == Reason.BAD_REQUEST) {
         return Optional.empty();
@@ -56,7 +57,7 @@ final class Attach {
   private JobSpec submit(JobSpec job, Unless unless, Optional<Long> replaced) {
     Reply reply;
     try {
-      reply = client.submit(job, unless);
+      reply = client.submit(job, unless, replaced);
     } catch (RequestException e) {
       if (e.reason() != Reason.BAD_REQUEST) {
         throw e;
@@ -78,21 +79,35 @@ final class Attach {
     if (job.submission() == wanted.submission()) {
       return job;
     }
-    Request check = new Request.CheckResult(job.name(), job.submission(), wanted.submission());
-    Reply.ResultChecked checked = (Reply.ResultChecked) client.ask(check);
-    Optional<String> outdated =
-        checked
-            .outdated()
-            .or(() -> checked.table().flatMap(table -> whyUnreadable(client, job, table)));
-    if (outdated.isEmpty()) {
-      client.resume(job.name(), job.submission());
-      return job;
+    Reply.ResultChecked checked =
+        check(client, new Request.CheckResult(job.name(), job.submission(), wanted.submission()));
+    Optional<String> outdated = checked.outdated().or(checked::unreadable);
+    Optional<Long> submission = Optional.of(job.submission());
+    if (outdated.isPresent()) {
+      requireRerun(outdated.get());
+      return replace(job, checked);
+    } else if (checked.failedBeforeCommit() && !hasSameSettings(job)) {
+      // It may have failed for its settings, such as too little memory, and a resume keeps those.
+      return submit(wanted.withArguments(job.arguments()), Unless.NAME_IS_KEPT, submission);
     }
-    requireRerun(outdated.get());
-    if (!stateOf(client, job).stopped()) {
-      client.cancel(job.name(), job.submission());
+    client.ask(new Request.Resume(job.name(), submission, /* fromStore= */ false, rerun));
+    return job;
+  }
+
+  private JobSpec replace(JobSpec job, Reply.ResultChecked checked) {
+    boolean wasUnderWay = !stateOf(job).stopped();
+    try {
+      return submitAgain(checked, Optional.of(job.submission()));
+    } catch (RequestException e) {
+      // The output and the stores can be checked only once the earlier job has let go of them.
+      if (e.reason().refused() && wasUnderWay && stateOf(job) == JobState.CANCELLED) {
+        throw new RequestException(
+            Reason.OUTCOME_UNKNOWN,
+            "%s was cancelled, but could not be run again: %s"
+                .formatted(job.name(), e.getMessage()));
+      }
+      throw e;
     }
-    return submitAgain(checked, Optional.of(job.submission()));
   }
 
   private void requireRerun(String outdated) {
@@ -109,20 +124,18 @@ final class Attach {
         checked.hasOutput() ? overwriting(wanted) : wanted, Unless.NAME_IS_KEPT, replaced);
   }
 
-  /** Why a job that is done has left a table that cannot be read. */
-  static Optional<String> whyUnreadable(ProtocolClient client, JobSpec job, String table) {
-    for (int poll = 0; poll < TABLE_POLLS; poll++) {
-      if (stateOf(client, job) != JobState.DONE
-          || client.publishedTables().stream()
-              .anyMatch(each -> each.name().equals(table) && each.copies() > 0)) {
-        return Optional.empty();
+  /** Waits for some seconds if all that is wrong with the result is that it cannot be read. */
+  static Reply.ResultChecked check(ProtocolClient client, Request.CheckResult request) {
+    for (int poll = 1; ; poll++) {
+      Reply.ResultChecked checked = (Reply.ResultChecked) client.ask(request);
+      if (checked.outdated().isPresent() || checked.unreadable().isEmpty() || poll == POLLS) {
+        return checked;
       }
-      LockSupport.parkNanos(TABLE_POLL.toNanos());
+      LockSupport.parkNanos(POLL.toNanos());
     }
-    return Optional.of("some rows of its table " + table + " have no copy on a live worker");
   }
 
-  private static JobState stateOf(ProtocolClient client, JobSpec job) {
+  private JobState stateOf(JobSpec job) {
     return client.jobs().stream()
         .filter(each -> each.name().equals(job.name()))
         .map(each -> each.state())
@@ -139,6 +152,14 @@ final class Attach {
     return job.withArguments(arguments);
   }
 
+  private boolean hasSameSettings(JobSpec job) {
+    return job.minWorkers() == wanted.minWorkers()
+        && job.checkpointEvery() == wanted.checkpointEvery()
+        && job.checkpoints().equals(wanted.checkpoints())
+        && job.partitions() == wanted.partitions()
+        && job.memoryBytes() == wanted.memoryBytes();
+  }
+
   /**
    * The first is the job that the cluster has.
    *
@@ -149,11 +170,6 @@ final class Attach {
         && Arrays.equals(one.jar(), other.withJarDigest().jar())
         && (one.arguments().equals(other.arguments())
             || one.arguments().equals(overwriting(other).arguments()))
-        && one.minWorkers() == other.minWorkers()
-        && one.checkpointEvery() == other.checkpointEvery()
-        && one.checkpoints().equals(other.checkpoints())
-        && one.partitions() == other.partitions()
-        && one.memoryBytes() == other.memoryBytes()
         // Schedulers often start each attempt in a new working directory.
         && (one.directory().equals(other.directory()) || !hasRelativePaths);
   }

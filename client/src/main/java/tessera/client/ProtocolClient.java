@@ -202,7 +202,10 @@ public final class ProtocolClient extends Client {
 
   @Override
   public void dropTable(String name) {
-    ask(new Request.DropTable(name, published(name).snapshot().version()));
+    List<TableInfo> versions = ((Reply.Tables) ask(new Request.ListVersions(name))).tables();
+    ask(
+        new Request.DropTable(
+            name, versions.stream().mapToLong(TableInfo::version).max().orElseThrow()));
   }
 
   @Override
@@ -277,17 +280,18 @@ public final class ProtocolClient extends Client {
 
   /** Returns once the job is recorded; it then outlives this client. */
   public void submit(JobSpec spec) {
-    submit(spec, Request.Submit.Unless.NAME_IS_KEPT);
+    submit(spec, Request.Submit.Unless.NAME_IS_KEPT, Optional.empty());
   }
 
   /** The same, unless any other job has its name. Returns whether it was submitted. */
   public boolean submitIfNameIsFree(JobSpec spec) {
-    return !(submit(spec, Request.Submit.Unless.NAME_IS_USED) instanceof Reply.NameTaken);
+    return !(submit(spec, Request.Submit.Unless.NAME_IS_USED, Optional.empty())
+        instanceof Reply.NameTaken);
   }
 
-  Reply submit(JobSpec spec, Request.Submit.Unless unless) {
+  Reply submit(JobSpec spec, Request.Submit.Unless unless, Optional<Long> replaces) {
     JobSpec stored = spec.store().isEmpty() ? spec.withStore(defaultStore) : spec;
-    Request submit = new Request.Submit(withVolumes(stored).withJarDigest(), unless);
+    Request submit = new Request.Submit(withVolumes(stored).withJarDigest(), unless, replaces);
     Reply reply;
     while ((reply = ask(submit)) instanceof Reply.JarMissing) {
       JarPart.upload(spec, this::ask);
@@ -300,9 +304,10 @@ public final class ProtocolClient extends Client {
     return new Attach(this, wanted, rerun).orSubmit();
   }
 
-  /** Why a job that is done has left a table that cannot be read. May wait for some seconds. */
-  public Optional<String> whyUnreadable(JobSpec job, String table) {
-    return Attach.whyUnreadable(this, job, table);
+  /** Whether some version of all that a job has saved can be read. May wait for some seconds. */
+  public Reply.ResultChecked checkSaved(JobSpec job) {
+    return Attach.check(
+        this, new Request.CheckResult(job.name(), job.submission(), 0, /* anyVersion= */ true));
   }
 
   private static JobSpec withVolumes(JobSpec spec) {

@@ -2,6 +2,8 @@ package tessera.cli.http;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import tessera.cli.command.Json;
 import tessera.cli.operate.GraphCommand;
 import tessera.client.Client;
@@ -26,25 +28,16 @@ final class GraphEndpoints {
                         ApiException.Code.NOT_FOUND, KeptInfo.noSuchGraph(request.name()))));
   }
 
-  /** It leaves whatever is newer than the given version, so that a repeat does no harm. */
+  /** It drops nothing that is newer than the given version, so that a repeat does no harm. */
   static Json drop(ApiRequest request) {
     long version = ApiRequest.parseLong("version", request.required("version"));
+    Optional<List<String>> columns =
+        request.parameter("columns").map(all -> List.of(all.split(",", -1)));
     for (KeptInfo graph : named(request)) {
-      List<KeptInfo.Piece> meant =
-          request
-              .parameter("columns")
-              .map(names -> List.of(names.split(",", -1)))
-              .map(
-                  names ->
-                      graph.columns().stream()
-                          .filter(column -> names.contains(column.name()))
-                          .toList())
-              .orElse(List.of(graph.base()));
-      Map<String, Long> pieces =
-          graph.versionsOf(piece -> meant.contains(piece) && piece.version() <= version);
-      if (!pieces.isEmpty()) {
-        Client.await(request.leader().send(new Request.DropKept(graph.name(), pieces)));
-      }
+      Map<String, Long> pieces = new TreeMap<>();
+      graph.columns().forEach(column -> pieces.put(column.name(), version));
+      columns.ifPresentOrElse(pieces.keySet()::retainAll, () -> pieces.put(KeptInfo.BASE, version));
+      Client.await(request.leader().send(new Request.DropKept(graph.name(), pieces)));
     }
     return new Json();
   }

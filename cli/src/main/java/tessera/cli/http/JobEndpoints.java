@@ -123,7 +123,7 @@ final class JobEndpoints {
     Optional<Long> meant = meantBy(request);
     JobSpec spec = request.leader().specification(request.name());
     request.leader().resume(request.name(), meant.orElse(spec.submission()));
-    ResumeCommand.requireItsTable(request.leader(), spec);
+    ResumeCommand.requireSaved(request.leader(), spec);
     return new Json();
   }
 

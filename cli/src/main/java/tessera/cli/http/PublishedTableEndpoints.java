@@ -69,11 +69,14 @@ final class PublishedTableEndpoints {
   }
 
   static Json drop(ApiRequest request) {
-    long version =
-        request.parameter("version").isPresent()
-            ? request.number("version", 0)
-            : table(request).snapshot().version();
-    Client.await(request.leader().send(new Request.DropTable(request.name(), version)));
+    if (request.parameter("version").isPresent()) {
+      Client.await(
+          request
+              .leader()
+              .send(new Request.DropTable(request.name(), request.number("version", 0))));
+    } else {
+      request.leader().dropTable(request.name());
+    }
     return new Json();
   }
 
@@ -116,7 +119,8 @@ final class PublishedTableEndpoints {
             .map(Row.Type::valueOf)
             .toList();
     List<EncodedRow> rows = new ArrayList<>();
-    EncodedRow.forEach(columns, readSegment(request, columns), rows::add);
+    EncodedRow.forEach(
+        columns, readSegment(request, required(request), columns, number -> number), rows::add);
     if (request.parameter("top").isPresent()) {
       long count = request.number("top", 0);
       if (count < 0) {
@@ -130,34 +134,35 @@ final class PublishedTableEndpoints {
   }
 
   static HttpReply arrow(ApiRequest request) {
-    TableInfo table = ProtocolClient.infoOf(version(request, request.required("version")));
-    byte[] stream = ArrowStream.of(table, readSegment(request, table.columns()));
+    TableInfo table = required(request);
+    byte[] stream =
+        ArrowStream.of(table, readSegment(request, table, table.columns(), number -> number));
     return HttpReply.of(200, ArrowStream.CONTENT_TYPE, stream);
   }
 
   static HttpReply parquet(ApiRequest request) {
-    TableInfo table = ProtocolClient.infoOf(version(request, request.required("version")));
+    TableInfo table = required(request);
     byte[] file =
-        readSegment(request, table.columns(), number -> Request.ReadSegment.FIRST_PARQUET - number);
+        readSegment(
+            request, table, table.columns(), number -> Request.ReadSegment.FIRST_PARQUET - number);
     return HttpReply.of(200, "application/vnd.apache.parquet", file);
   }
 
-  private static byte[] readSegment(ApiRequest request, List<Row.Type> columns) {
-    return readSegment(request, columns, number -> number);
+  private static TableInfo required(ApiRequest request) {
+    return ProtocolClient.infoOf(version(request, request.required("version")));
   }
 
   private static byte[] readSegment(
-      ApiRequest request, List<Row.Type> columns, IntUnaryOperator numbering) {
+      ApiRequest request, TableInfo table, List<Row.Type> columns, IntUnaryOperator numbering) {
     int segment = Integer.parseInt(request.required("segment"));
     if (segment < 0) {
       throw ApiException.badRequest("the table has no such segment");
     }
-    long version = ApiRequest.parseLong("version", request.required("version"));
     int shard = Integer.parseInt(request.required("shard"));
     Request read =
         new Request.ReadSegment(
-            version,
-            fingerprint(request),
+            table.version(),
+            Optional.of(table.fingerprint()),
             columns,
             shard,
             numbering.applyAsInt(segment),

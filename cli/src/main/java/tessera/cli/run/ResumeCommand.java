@@ -11,7 +11,6 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.client.ProtocolClient;
-import tessera.core.job.Arguments;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -49,7 +48,7 @@ public final class ResumeCommand implements Action {
         client.resumeFromStore(job, spec.submission());
       }
       Admitting.resume(client, spec);
-      requireItsTable(client, spec);
+      requireSaved(client, spec);
       if (detach) {
         requireResumable(client, job);
       } else {
@@ -59,22 +58,20 @@ public final class ResumeCommand implements Action {
   }
 
   /**
-   * Throws if the job is done, but the table that it published cannot be read. A later version will
-   * do, since readers are promised only this version or a later one.
+   * Throws if the job is done, but a table, graph or column that it saved cannot be read. A later
+   * version will do, since readers are promised only this version or a later one.
    */
-  public static void requireItsTable(ProtocolClient client, JobSpec job) {
-    Optional<String> table = Arguments.publishedTable(job);
-    if (table.isEmpty()
-        || client.jobs().stream()
-            .noneMatch(each -> each.name().equals(job.name()) && each.state() == JobState.DONE)) {
+  public static void requireSaved(ProtocolClient client, JobSpec job) {
+    if (client.jobs().stream()
+        .noneMatch(each -> each.name().equals(job.name()) && each.state() == JobState.DONE)) {
       return;
-    } else if (client.publishedTables().stream()
-        .noneMatch(each -> each.name().equals(table.get()))) {
-      throw new BadInputException(
-          "%s is done, but its table %s has been dropped; run the job again"
-              .formatted(job.name(), table.get()));
     }
-    Optional<String> problem = client.whyUnreadable(job, table.get());
+    Reply.ResultChecked checked = client.checkSaved(job);
+    if (checked.outdated().isPresent()) {
+      throw new BadInputException(
+          "%s is done, but %s; run the job again".formatted(job.name(), checked.outdated().get()));
+    }
+    Optional<String> problem = checked.unreadable();
     if (problem.isPresent()) {
       throw new Failure.Expected(
           "%s is done, but %s; start the missing workers, or run the job again"

@@ -113,7 +113,7 @@ class RecordedListingTest {
 
     InputListing listing =
         new FirstListing(files, Volumes.NONE, "", mounting)
-            .take(List.of(new Days(0, "days", List.of(top + "/days"))))
+            .take(List.of(new Days(0, "days", List.of(top + "/days"))), Optional.empty())
             .listing();
 
     assertThat(

@@ -8,15 +8,22 @@ import tessera.api.Tables;
 /**
  * The {@code id value} results of an earlier graph job, as text or Parquet. They are not held in
  * memory: a kernel reads its share from the files, and sends what it wants to keep as updates. They
- * must not change while the job runs, but may be the output that it will replace.
+ * must not change while the job runs.
  *
  * @param idsOnly whether the files are a list of ids, without values
+ * @param mayBeOutput whether they may be the output that the job will replace
  */
-public record VertexValues(int index, String name, String location, boolean idsOnly)
+public record VertexValues(
+    int index, String name, String location, boolean idsOnly, boolean mayBeOutput)
     implements Input<VertexValues.View> {
   /** Adds earlier results to a job's tables. */
   public static VertexValues declare(Tables tables, String name, String location) {
-    return tables.input(index -> new VertexValues(index, name, location, false));
+    return tables.input(index -> new VertexValues(index, name, location, false, false));
+  }
+
+  /** The same for earlier results of this very job, which its output may replace. */
+  public static VertexValues declareReplaceable(Tables tables, String name, String location) {
+    return tables.input(index -> new VertexValues(index, name, location, false, true));
   }
 
   /**
@@ -25,17 +32,12 @@ public record VertexValues(int index, String name, String location, boolean idsO
    * because of its sign, although its 64 bits may be those of one.
    */
   public static VertexValues declareIds(Tables tables, String name, String location) {
-    return tables.input(index -> new VertexValues(index, name, location, true));
+    return tables.input(index -> new VertexValues(index, name, location, true, false));
   }
 
   @Override
   public List<String> locations() {
     return List.of(location);
-  }
-
-  @Override
-  public boolean mayBeOutput() {
-    return !idsOnly;
   }
 
   /** One partition's share of the files, which has nothing to do with the ids that it owns. */

@@ -42,13 +42,18 @@ public sealed interface Reply {
    * What attaching to a job would give.
    *
    * @param outdated why that is not the result of its input as it is now
-   * @param table what the job publishes
+   * @param unreadable why what it has saved cannot be read, which may pass as workers join
+   * @param failedBeforeCommit whether it has failed and saved nothing, so that it may start afresh
    */
-  record ResultChecked(Optional<String> outdated, Optional<String> table, boolean hasOutput)
+  record ResultChecked(
+      Optional<String> outdated,
+      Optional<String> unreadable,
+      boolean hasOutput,
+      boolean failedBeforeCommit)
       implements Reply {}
 
   /** What was submitted. */
-  record Specified(JobSpec spec, boolean hasRelativePaths) implements Reply {}
+  record Specified(JobSpec spec, boolean hasRelativePaths, boolean serves) implements Reply {}
 
   /** The {@link JobSpec#submission} of the job with a name, and then of one that is to take it. */
   record Identified(List<Long> submissions) implements Reply {}

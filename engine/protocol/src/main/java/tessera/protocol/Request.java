@@ -13,8 +13,11 @@ public sealed interface Request {
   /**
    * Answered by {@link Reply.Accepted} once the job is recorded, or by {@link Reply.JarMissing}. A
    * jar is named by its digest.
+   *
+   * @param replaces a submission of that name, which is cancelled if it has not stopped, but only
+   *     once the new job's options and input have passed their checks
    */
-  record Submit(JobSpec spec, Unless unless) implements Request {
+  record Submit(JobSpec spec, Unless unless, Optional<Long> replaces) implements Request {
     /** When the job is not to be submitted. */
     public enum Unless {
       /** Only a job that is running, or holds updates, keeps its name. */
@@ -22,9 +25,13 @@ public sealed interface Request {
       /** Any other job has the name. Answered by {@link Reply.NameTaken}. */
       NAME_IS_USED,
       /**
-       * The same job has finished, and has been forgotten. Answered by {@link Reply.ResultChecked}.
+       * The same job has stopped, and has been forgotten. Answered by {@link Reply.ResultChecked}.
        */
       IT_HAS_RUN
+    }
+
+    public Submit(JobSpec spec, Unless unless) {
+      this(spec, unless, Optional.empty());
     }
 
     public Submit(JobSpec spec) {
@@ -37,8 +44,13 @@ public sealed interface Request {
    * Reply.ResultChecked}.
    *
    * @param id is random, and tells a repeat of this request from a later one
+   * @param anyVersion asks only whether some version of each table and piece that it saved is there
    */
-  record CheckResult(String job, long submission, long id) implements Request {}
+  record CheckResult(String job, long submission, long id, boolean anyVersion) implements Request {
+    public CheckResult(String job, long submission, long id) {
+      this(job, submission, id, false);
+    }
+  }
 
   /**
    * Asks for a job's events after the one with this serial, 0 for all. Answered by {@link
@@ -77,8 +89,14 @@ public sealed interface Request {
    *
    * @param submission if present, a job of that name with another one refuses the request
    * @param fromStore whether a checkpoint that has lost files gives way to its copy in the store
+   * @param replacesLater whether the job may replace what later jobs have saved
    */
-  record Resume(String job, Optional<Long> submission, boolean fromStore) implements Request {
+  record Resume(String job, Optional<Long> submission, boolean fromStore, boolean replacesLater)
+      implements Request {
+    public Resume(String job, Optional<Long> submission, boolean fromStore) {
+      this(job, submission, fromStore, false);
+    }
+
     public Resume(String job, Optional<Long> submission) {
       this(job, submission, false);
     }
@@ -198,8 +216,11 @@ public sealed interface Request {
   record PromoteVersion(String name, long from, Optional<Long> to) implements OfTables {}
 
   /**
-   * Answered by {@link Reply.Accepted} once that is recorded. It names the version so that a repeat
-   * cannot drop a later one.
+   * Drops all versions of a table, or none. Answered by {@link Reply.Accepted} once it is recorded
+   * that all which the client saw is gone, so a repeat succeeds and leaves a later table alone.
+   * Refused if the table keeps some of that beside a later version.
+   *
+   * @param version the greatest that the client saw
    */
   record DropTable(String name, long version) implements OfTables {}
 
@@ -279,7 +300,12 @@ public sealed interface Request {
   /** Answered by {@link Reply.KeptInputs}. */
   record ListKept() implements OfKept {}
 
-  /** Answered by {@link Reply.Accepted} once that is recorded. With the base go all columns. */
+  /**
+   * As {@link DropTable}. With the base go all columns. Refused if that would drop a later column,
+   * or if a change has carried one of the pieces over into a later version.
+   *
+   * @param pieces the greatest version that each may have
+   */
   record DropKept(String name, Map<String, Long> pieces) implements OfKept {}
 
   /**

@@ -108,7 +108,7 @@ final class EarlierRanks {
     files =
         table.isPresent() || column.isPresent()
             ? Optional.empty()
-            : Optional.of(VertexValues.declare(tables, "results", location));
+            : Optional.of(VertexValues.declareReplaceable(tables, "results", location));
     start = tables.doubles("start", links.vertices(), Merge.max(), Lifetime.ROUND);
     offered = tables.doubleAggregate("offered", Merge.sum());
     kept = tables.doubleAggregate("kept", Merge.exactSum(4));

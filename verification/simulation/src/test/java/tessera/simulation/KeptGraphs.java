@@ -186,9 +186,13 @@ final class KeptGraphs implements AutoCloseable {
     return web().orElseThrow().columns().stream().map(KeptInfo.Piece::name).toList();
   }
 
+  /** With the base go all columns. */
   Request drop(String piece) {
     return new Request.DropKept(
-        "web", web().orElseThrow().versionsOf(each -> each.name().equals(piece)));
+        "web",
+        web()
+            .orElseThrow()
+            .versionsOf(each -> piece.equals(KeptInfo.BASE) || each.name().equals(piece)));
   }
 
   void erase(List<Machine> workers) {

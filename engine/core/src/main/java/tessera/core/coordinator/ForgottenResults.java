@@ -11,13 +11,13 @@ import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 
 /**
- * The last finished jobs that were erased to make room, so that a late {@code --attach} does not
- * run one again, and replace a later result. Runs on the event loop.
+ * The last jobs that were erased, to make room or for their names, so that a late {@code --attach}
+ * does not run one again, and replace a later result. Runs on the event loop.
  */
 final class ForgottenResults {
   private static final int MOST = 1000;
 
-  /** {@code command} is a hash of the job's name, code and arguments. */
+  /** {@code command} is a hash of all by which {@code --attach} knows a job. */
   private record Result(long command, boolean hasOutput) {}
 
   private record Listed(List<Result> oldestFirst) {}
@@ -28,22 +28,38 @@ final class ForgottenResults {
     entry = new MetadataEntry<>(term, "forgotten-results", Listed.class);
   }
 
-  void add(JobMetadata.Submitted job, Term.Changes changes) {
+  void add(JobMetadata job, Term.Changes changes) {
+    if (job.job().serves() && !job.hasResult()) {
+      // It has no result that a retry could replace, and is cancelled to be started again.
+      return;
+    }
+    JobSpec spec = job.spec();
+    Optional<String> directory =
+        Optional.of(spec.directory()).filter(_ -> job.specified().hasRelativePaths());
+    Result result =
+        new Result(commandOf(spec, spec.jarDigest(), directory), !job.job().output().isEmpty());
     List<Result> all = new ArrayList<>(listed());
-    all.add(new Result(commandOf(job.spec()), !job.output().isEmpty()));
+    all.remove(result);
+    all.add(result);
     all.subList(0, Math.max(0, all.size() - MOST)).clear();
     entry.set(new Listed(all), changes);
   }
 
   /** The answer to a client that would attach to such a job. */
   Optional<Reply> check(JobSpec spec) {
-    long command = commandOf(spec);
+    // Format 9 recorded neither jars nor directories.
+    List<Long> commands =
+        List.of(
+            commandOf(spec, spec.jarDigest(), Optional.of(spec.directory())),
+            commandOf(spec, spec.jarDigest(), Optional.empty()),
+            commandOf(spec, Optional.empty(), Optional.empty()));
     Optional<String> why =
-        Optional.of("it ended so long ago that its input and its result cannot be checked");
+        Optional.of(
+            "its input and its result cannot be checked, since it ended so long ago or a later job took its name");
     return listed().stream()
-        .filter(result -> result.command == command)
+        .filter(result -> commands.contains(result.command))
         .findAny()
-        .map(result -> new Reply.ResultChecked(why, Optional.empty(), result.hasOutput));
+        .map(result -> new Reply.ResultChecked(why, Optional.empty(), result.hasOutput, false));
   }
 
   private List<Result> listed() {
@@ -51,9 +67,11 @@ final class ForgottenResults {
   }
 
   /** A job that was run again has one more option than its command. */
-  private static long commandOf(JobSpec spec) {
+  private static long commandOf(JobSpec spec, Optional<String> jar, Optional<String> directory) {
     List<String> words = new ArrayList<>(List.of(spec.name(), spec.code()));
     spec.arguments().stream().filter(word -> !word.equals("--overwrite")).forEach(words::add);
+    jar.ifPresent(words::add);
+    directory.ifPresent(words::add);
     return Codec.listOf(Codec.STRING).hash(words);
   }
 }

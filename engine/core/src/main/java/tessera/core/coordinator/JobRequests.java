@@ -58,7 +58,20 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
                   ? Optional.empty()
                   : submissions.forgottenResults.check(spec);
         };
-    instead.ifPresentOrElse(client, () -> submissions.submit(spec, Optional.empty(), client));
+    Optional<JobRun> replaced =
+        jobs.named(spec.name())
+            .filter(
+                job -> request.replaces().equals(Optional.of(job.metadata().spec().submission())))
+            .filter(job -> !job.hasStopped());
+    if (instead.isPresent()) {
+      client.accept(instead.get());
+    } else if (replaced.isEmpty()) {
+      submissions.submit(spec, Optional.empty(), client);
+    } else if (isCommitting(replaced.get())) {
+      client.accept(new Reply.Busy());
+    } else {
+      submissions.cancelFor(spec, replaced.get(), client);
+    }
   }
 
   /** That of the job with the name, and then of one that is being admitted under it. */
@@ -91,7 +104,7 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
               new StoreFallback(job.metadata(), job.dataset())
                   .order(job.state(), client, () -> resume(rest, client));
             } else {
-              submissions.resume(job, client);
+              submissions.resume(job, request.replacesLater(), client);
             }
           } else {
             client.accept(

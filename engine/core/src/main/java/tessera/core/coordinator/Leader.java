@@ -120,7 +120,7 @@ final class Leader {
     backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
-    resultChecks = new ResultChecks(environment, catalog, submissions);
+    resultChecks = new ResultChecks(environment, catalog.results);
     var shards = new ShardClient(environment.scheduler(), node.peers.requests, store::suspect);
     tables = new TableRequests(catalog, term, clock, failureDetector, shards);
     revocations = new Revocations(term, environment.network());

@@ -8,10 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tessera.api.BadInputException;
-import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.coordinator.catalog.JobResults;
 import tessera.core.coordinator.job.JobRun;
-import tessera.core.job.Arguments;
-import tessera.core.job.Publishing;
 import tessera.core.listing.ListingSummary;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.OutputDirectory;
@@ -21,7 +19,6 @@ import tessera.core.task.Scope;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
-import tessera.protocol.TableInfo;
 
 /**
  * Tells a client that would attach to a batch job whether that gives the result of its input as it
@@ -34,15 +31,14 @@ final class ResultChecks {
   private static final Duration KEPT = Duration.ofSeconds(30);
 
   private final Environment environment;
-  private final Catalog catalog;
-  private final Submissions submissions;
+  private final JobResults results;
   private final Scope scope;
-  private final Map<Request.CheckResult, CompletableFuture<Reply>> checks = new HashMap<>();
+  private final Map<Request.CheckResult, CompletableFuture<Optional<String>>> checks =
+      new HashMap<>();
 
-  ResultChecks(Environment environment, Catalog catalog, Submissions submissions) {
-    this.submissions = submissions;
+  ResultChecks(Environment environment, JobResults results) {
     this.environment = environment;
-    this.catalog = catalog;
+    this.results = results;
     scope = new Scope(environment.scheduler(), _ -> {});
   }
 
@@ -53,13 +49,23 @@ final class ResultChecks {
     } else if (job.isStopping()) {
       return new Reply.Busy();
     } else if (metadata.job().serves()) {
-      return new Reply.ResultChecked(Optional.empty(), Optional.empty(), false);
+      return new Reply.ResultChecked(Optional.empty(), Optional.empty(), false, false);
+    } else if (request.anyVersion()) {
+      return verdict(job, results.whyDropped(metadata));
     }
-    Optional<String> outdated = whyOutdated(job).or(() -> catalog.keptInputs.whyOutdated(metadata));
+    Optional<String> outdated = whyOutdated(job);
     if (outdated.isPresent()) {
-      return verdict(metadata.job(), outdated);
+      return verdict(job, outdated);
     }
-    return checks.computeIfAbsent(request, _ -> checkFiles(request, job)).getNow(new Reply.Busy());
+    var ofFiles = checks.computeIfAbsent(request, _ -> checkFiles(request, job));
+    return switch (ofFiles.state()) {
+      case SUCCESS -> verdict(job, ofFiles.resultNow());
+      case FAILED ->
+          Reply.error(
+              "cannot check the input and the output of %s: %s"
+                  .formatted(job.name(), ofFiles.exceptionNow().getMessage()));
+      case RUNNING, CANCELLED -> new Reply.Busy();
+    };
   }
 
   /** As far as the metadata shows. */
@@ -68,38 +74,15 @@ final class ResultChecks {
     if (job.state() == JobState.CANCELLED) {
       return Optional.of("it was cancelled");
     }
-    boolean hasResult = job.state() == JobState.DONE || metadata.publication.get().isPresent();
-    if (hasResult
+    if (metadata.hasResult()
         && metadata.listing.summary().isEmpty()
         && !metadata.context.get().orElseThrow().listsInput()) {
       return Optional.of("nothing was recorded of its input, which may have changed");
     }
-    Optional<String> table = Arguments.publishedTable(metadata.spec());
-    if (table.isEmpty() || !job.state().stopped()) {
-      return Optional.empty();
-    }
-    if (hasResult && !Publishing.promotes(metadata.spec())) {
-      return table
-          .filter(name -> !catalog.keepsVersionOf(name, job.name(), metadata.id))
-          .map("its table %s no longer keeps its version"::formatted);
-    }
-    Optional<TableInfo> later =
-        hasResult
-            ? catalog.latestWrittenAfter(table.get(), metadata.id)
-            : submissions.laterVersionOfTable(metadata);
-    if (hasResult && later.isEmpty()) {
-      String fate = catalog.latest(table.get()).isPresent() ? "rolled back" : "dropped";
-      return Optional.of("its table %s has been %s".formatted(table.get(), fate));
-    }
-    return later
-        .filter(version -> !version.job().equals(job.name()))
-        .map(
-            version ->
-                "its table %s has since been published by %s"
-                    .formatted(version.name(), version.job()));
+    return results.whyOutdated(metadata);
   }
 
-  private CompletableFuture<Reply> checkFiles(Request.CheckResult request, JobRun job) {
+  private CompletableFuture<Optional<String>> checkFiles(Request.CheckResult request, JobRun job) {
     JobMetadata.Submitted submitted = job.metadata().job();
     Optional<ListingSummary> input = job.metadata().listing.summary();
     boolean done = job.state() == JobState.DONE;
@@ -110,18 +93,19 @@ final class ResultChecks {
             .map(JobMetadata.Context::replacedOutput)
             .filter(
                 _ -> job.state() == JobState.FAILED && job.metadata().publication.get().isEmpty());
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    CompletableFuture<Optional<String>> outdated = new CompletableFuture<>();
     scope.start(
         "check-result",
         () -> {
-          Reply found = examine(submitted, input, done, toReplace);
-          scope.post(
-              () -> {
-                reply.complete(found);
-                environment.scheduler().schedule(KEPT, () -> checks.remove(request));
-              });
+          try {
+            Optional<String> found = examine(submitted, input, done, toReplace);
+            scope.post(() -> outdated.complete(found));
+          } catch (IOException | UncheckedIOException | BadInputException e) {
+            scope.post(() -> outdated.completeExceptionally(e));
+          }
+          scope.post(() -> environment.scheduler().schedule(KEPT, () -> checks.remove(request)));
         });
-    return reply;
+    return outdated;
   }
 
   /**
@@ -129,41 +113,36 @@ final class ResultChecks {
    *
    * @param toReplace for a job that has failed, identifies the only output that it may replace
    */
-  private Reply examine(
+  private Optional<String> examine(
       JobMetadata.Submitted job,
       Optional<ListingSummary> input,
       boolean done,
-      Optional<String> toReplace) {
-    try {
-      Optional<String> changed =
-          input.isEmpty()
-              ? Optional.empty()
-              : input.get().firstChanged(environment.files(), job.spec().volumes());
-      if (changed.isPresent() || job.output().isEmpty() || (!done && toReplace.isEmpty())) {
-        return verdict(job, changed.map("its input %s has changed"::formatted));
-      }
-      job.spec().volumes().requireMounted(job.output(), environment.files().mounts());
-      if (done) {
-        return verdict(
-            job,
-            new OutputDirectory(environment.files(), job.output(), job.staging()).whyNotInPlace());
-      }
-      String present = OutputFiles.identify(environment.files(), job.output());
-      return verdict(
-          job,
-          toReplace
-              .filter(old -> !present.isEmpty() && !present.equals(old))
-              .map(_ -> job.output() + " holds a later output"));
-    } catch (IOException | UncheckedIOException | BadInputException e) {
-      return Reply.error(
-          "cannot check the input and the output of %s: %s"
-              .formatted(job.spec().name(), e.getMessage()));
+      Optional<String> toReplace)
+      throws IOException {
+    Optional<String> changed =
+        input.isEmpty()
+            ? Optional.empty()
+            : input.get().firstChanged(environment.files(), job.spec().volumes());
+    if (changed.isPresent() || job.output().isEmpty() || (!done && toReplace.isEmpty())) {
+      return changed.map("its input %s has changed"::formatted);
     }
+    job.spec().volumes().requireMounted(job.output(), environment.files().mounts());
+    if (done) {
+      return new OutputDirectory(environment.files(), job.output(), job.staging()).whyNotInPlace();
+    }
+    String present = OutputFiles.identify(environment.files(), job.output());
+    return toReplace
+        .filter(old -> !present.isEmpty() && !present.equals(old))
+        .map(_ -> job.output() + " holds a later output");
   }
 
-  private static Reply verdict(JobMetadata.Submitted job, Optional<String> outdated) {
+  private Reply verdict(JobRun job, Optional<String> outdated) {
+    JobMetadata metadata = job.metadata();
     return new Reply.ResultChecked(
-        outdated, Arguments.publishedTable(job.spec()), !job.output().isEmpty());
+        outdated,
+        results.whyUnreadable(metadata),
+        !metadata.job().output().isEmpty(),
+        job.state() == JobState.FAILED && !metadata.hasResult());
   }
 
   void close() {

@@ -20,8 +20,6 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
-import tessera.core.job.Arguments;
-import tessera.core.job.Publishing;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
@@ -172,14 +170,21 @@ final class Submissions {
     if (wasRecorded(submission)) {
       // The client did not hear the first answer.
       return Optional.of(new Reply.Accepted());
-    } else if (listed(cancelled).contains(submission)) {
-      return Optional.of(new Reply.Refused(Admissions.cancellation(spec.name())));
     }
     String taken =
         "there is a job named %s already, running or with saved updates; resume it, cancel it, or choose another name";
-    return sameName
-        .filter(job -> !isDisposable(job))
-        .map(_ -> Reply.badInput(taken.formatted(spec.name())));
+    return checkCancelled(spec)
+        .or(
+            () ->
+                sameName
+                    .filter(job -> !isDisposable(job))
+                    .map(_ -> Reply.badInput(taken.formatted(spec.name()))));
+  }
+
+  private Optional<Reply> checkCancelled(JobSpec spec) {
+    return listed(cancelled).contains(new Erased(spec.name(), spec.submission()))
+        ? Optional.of(new Reply.Refused(Admissions.cancellation(spec.name())))
+        : Optional.empty();
   }
 
   /** The same for a restore, which does not take the place of a job that could be resumed. */
@@ -262,9 +267,7 @@ final class Submissions {
     } else if (decided.isPresent()) {
       client.accept(decided.get());
     } else {
-      submitters.put(spec.name(), new Submitter(spec, formerJar, client));
-      Consumer<Reply> latest =
-          reply -> Objects.requireNonNull(submitters.remove(spec.name())).client.accept(reply);
+      Consumer<Reply> latest = await(new Submitter(spec, formerJar, client));
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
           (job, changes) -> recordNew(job, changes, restored, latest);
       admit(
@@ -277,6 +280,13 @@ final class Submissions {
           latest,
           record);
     }
+  }
+
+  /** Returns what answers the latest copy of its request. */
+  private Consumer<Reply> await(Submitter submitter) {
+    String name = submitter.spec.name();
+    submitters.put(name, submitter);
+    return reply -> Objects.requireNonNull(submitters.remove(name)).client.accept(reply);
   }
 
   private static Optional<Reply> checkSize(JobSpec spec) {
@@ -314,27 +324,22 @@ final class Submissions {
   /**
    * Restarts a failed job. If the job has not failed, the client just attaches to it, unless it
    * would then report success for an output that is no longer there.
+   *
+   * @param replacesLater whether it may replace what later jobs have saved
    */
-  void resume(JobRun job, Consumer<Reply> client) {
+  void resume(JobRun job, boolean replacesLater, Consumer<Reply> client) {
     JobMetadata metadata = job.metadata();
     JobMetadata.Submitted submitted = metadata.job();
+    Optional<String> overtaken =
+        catalog.results.whyNotRetried(metadata).filter(_ -> !replacesLater);
     if (job.isStopping()) {
       client.accept(new Reply.Busy());
     } else if (job.state() == JobState.DONE && !submitted.output().isEmpty()) {
       requirePublished(submitted, client);
     } else if (job.failure().filter(why -> why.kind() != Failure.Kind.VIOLATION).isEmpty()) {
       client.accept(new Reply.Accepted());
-    } else if (catalog.keptInputs.laterThan(metadata).isPresent()) {
-      client.accept(
-          Reply.error(
-              "%s was saved after %s was submitted; run the job anew to replace it"
-                  .formatted(catalog.keptInputs.laterThan(metadata).orElseThrow(), job.name())));
-    } else if (laterVersionOfTable(metadata).isPresent()) {
-      TableInfo later = laterVersionOfTable(metadata).orElseThrow();
-      client.accept(
-          Reply.error(
-              "version %d of the table %s was published after %s was submitted; run the job anew to replace it"
-                  .formatted(later.version(), later.name(), job.name())));
+    } else if (overtaken.isPresent()) {
+      client.accept(Reply.error(overtaken.get()));
     } else {
       // A staging directory that was given up is never used again: its removal may come late.
       Optional<DriverMessage.Resumed> resumed =
@@ -349,6 +354,7 @@ final class Submissions {
           (again, changes) -> {
             metadata.submitted.set(again.job(), changes);
             metadata.ending.clear(changes);
+            metadata.setWrites(metadata.writes().yielding(!replacesLater), changes);
             metadata
                 .inputs
                 .get()
@@ -370,16 +376,28 @@ final class Submissions {
     }
   }
 
-  /** What a failed job would publish over if it went on, unless that came from an earlier job. */
-  Optional<TableInfo> laterVersionOfTable(JobMetadata job) {
-    if (job.publication.get().isPresent() || !Publishing.promotes(job.spec())) {
-      // It has published already, or will replace nothing.
-      return Optional.empty();
+  /**
+   * Cancels a job for the one that is to take its place, unless that one is refused. The client
+   * then asks again: its job can claim the output only once the other has stopped.
+   */
+  void cancelFor(JobSpec spec, JobRun replaced, Consumer<Reply> client) {
+    Optional<Reply> notYet =
+        checkSize(spec).or(() -> checkJar(spec)).or(() -> checkCancelled(spec));
+    if (notYet.isPresent() || isReserved(spec.name()) || replaced.isStopping()) {
+      client.accept(notYet.orElseGet(Reply.Busy::new));
+      return;
     }
-    return Arguments.publishedTable(job.spec())
-        .flatMap(name -> catalog.latestWrittenAfter(name, job.id))
-        .filter(
-            version -> jobs.named(version.job()).filter(by -> by.metadata().id < job.id).isEmpty());
+    reserved.add(spec.name());
+    Consumer<Reply> latest = await(new Submitter(spec, Optional.empty(), client));
+    admissions.admit(
+        spec,
+        new Admissions.Applicant(
+            () -> DriverMessage.Admit.dryRun(spec),
+            (_, _) -> {
+              replaced.cancel();
+              answer(spec, new Reply.Busy(), latest);
+            },
+            why -> answer(spec, new Reply.Refused(why), latest)));
   }
 
   /**
@@ -446,7 +464,8 @@ final class Submissions {
                 restored,
                 resumed,
                 context,
-                input);
+                input,
+                /* isDryRun= */ false);
     Consumer<Failure> refuse = why -> answer(spec, new Reply.Refused(why), client);
     BiConsumer<DriverMessage.Admitted, Term.Changes> record =
         (admitted, changes) -> {
@@ -516,6 +535,7 @@ final class Submissions {
     metadata.submitted.set(submitted, changes);
     admitted.context().ifPresent(context -> metadata.context.set(context, changes));
     metadata.schemas.set(admitted.schemas(), changes);
+    metadata.setWrites(admitted.writes(), changes);
     restored.ifPresent(saved -> saved.state.accept(metadata, changes));
     pinTables(admitted.tables(), metadata, changes);
     admitted.kept().forEach(need -> catalog.keptInputs.pin(need, metadata, changes));
@@ -524,9 +544,7 @@ final class Submissions {
 
     for (JobRun job : forgotten) {
       reserved.add(job.name());
-      if (job.state() == JobState.DONE && !job.name().equals(submitted.spec().name())) {
-        forgottenResults.add(job.metadata().job(), changes);
-      }
+      forgottenResults.add(job.metadata(), changes);
       job.erase(changes);
       append(erased, new Erased(job.name(), job.metadata().spec().submission()), changes);
       changes.then(

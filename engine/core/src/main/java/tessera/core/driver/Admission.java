@@ -13,7 +13,9 @@ import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
+import tessera.api.Column;
 import tessera.api.Input;
+import tessera.api.Kept;
 import tessera.api.Output;
 import tessera.api.Partitioner;
 import tessera.api.PublishedInput;
@@ -23,8 +25,10 @@ import tessera.core.job.Declarations;
 import tessera.core.job.Glob;
 import tessera.core.job.Schemas;
 import tessera.core.kernel.InputProvider;
+import tessera.core.kernel.kept.Keeper;
 import tessera.core.listing.InputVolumes;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Writes;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.OutputFiles;
@@ -40,6 +44,7 @@ import tessera.internal.volume.Mounts;
 import tessera.protocol.Failure;
 import tessera.protocol.Fault;
 import tessera.protocol.JobSpec;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Volumes;
 
 /** The checks that a job passes before it is recorded. They run on a task of its driver. */
@@ -59,12 +64,7 @@ public record Admission(Environment environment) {
     for (int attempt = 1; ; attempt++) {
       try {
         return request.resumed().isPresent()
-            ? new DriverMessage.Admitted(
-                readmit(request, claims, leader),
-                Optional.empty(),
-                List.of(),
-                List.of(),
-                Schemas.NONE)
+            ? new DriverMessage.Admitted(readmit(request, claims, leader))
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         if (isWrongLocation(e) || attempt == ATTEMPTS) {
@@ -97,6 +97,12 @@ public record Admission(Environment environment) {
             .map(backup -> RestoreCheck.fit(job, backup, () -> runFormerJar(request, leader)))
             .orElseGet(() -> Schemas.of(job));
     String location = job.declaredOutput().map(Output::location).orElse("");
+    JobLoader.Needs needs = environment.jobs().needs(spec.code(), spec.jar());
+    boolean serves = !job.allServices().isEmpty();
+    if (request.isDryRun()) {
+      return new DriverMessage.Admitted(
+          new JobMetadata.Submitted(spec, location, 0, serves, needs));
+    }
     long claim = 0;
     String replaced = "";
     if (!location.isEmpty()) {
@@ -126,19 +132,15 @@ public record Admission(Environment environment) {
           "%s holds an output that may have been written after %s was submitted; move it away and resume the job, or run the job anew"
               .formatted(location, spec.name()));
     }
-    JobLoader.Needs needs = environment.jobs().needs(spec.code(), spec.jar());
     return new DriverMessage.Admitted(
         new JobMetadata.Submitted(
-            spec.withVolumes(volumesOf(spec, job)),
-            location,
-            claim,
-            !job.allServices().isEmpty(),
-            needs),
+            spec.withVolumes(volumesOf(spec, job)), location, claim, serves, needs),
         Optional.of(
             new JobMetadata.Context(
                 arguments.hasRelativePaths(), replaced, /* listsInput= */ true)),
         fixedTables(job),
         KeptInput.Need.of(job.allInputs()),
+        writesOf(job),
         schemas);
   }
 
@@ -158,6 +160,20 @@ public record Admission(Environment environment) {
       }
     }
     return tables;
+  }
+
+  private static Writes writesOf(Declarations job) {
+    Kept kept = job.keeping().map(keeping -> keeping.input().kept()).orElse(Kept.NONE);
+    List<String> pieces = kept.target().isPresent() ? List.of(KeptInfo.BASE) : kept.into();
+    if (kept.into().size() == 1 && job.allOutputs().getFirst().columns().size() > 2) {
+      List<Column> declared = job.allOutputs().getFirst().columns();
+      pieces = Keeper.namesOfFields(kept.into().getFirst(), declared, declared.size() - 1);
+    }
+    return new Writes(
+        job.published().map(Declarations.Published::name),
+        kept.target().or(kept::source).orElse(""),
+        pieces,
+        /* yields= */ false);
   }
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {
@@ -250,6 +266,9 @@ public record Admission(Environment environment) {
         }
         checkInput(input, location, job.declaredOutput(), files);
       }
+    }
+    if (request.isDryRun()) {
+      return;
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
     if (checkpoints.isPresent()) {

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import tessera.api.BadInputException;
 import tessera.api.Input;
+import tessera.api.Output;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.driver.DriverMessage.Step;
 import tessera.core.driver.program.Dispatch;
@@ -203,7 +204,7 @@ public final class DriverEpoch {
     String staging = OutputDirectory.stagingName(plan.staging());
     FirstListing.Taken taken =
         new FirstListing(store, volumes, staging, stepsOf(StepKind.COMPARE_VOLUMES, 0))
-            .take(declared);
+            .take(declared, job.declaredOutput().map(Output::location));
     leader.tell(new DriverMessage.Listed(taken.summary(), taken.pages()));
     return new ListedFiles(store, taken.listing(), volumes, /* loaded= */ false, blocks);
   }

@@ -14,6 +14,7 @@ import tessera.core.job.Schemas;
 import tessera.core.kernel.kept.KeepStep;
 import tessera.core.listing.ListingSummary;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Writes;
 import tessera.core.output.Claims;
 import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
@@ -73,6 +74,7 @@ public final class DriverMessage {
    * @param restored present if it comes from a backup
    * @param resumed present if it has failed, and goes on with the files that it has staged
    * @param context present if it has failed
+   * @param isDryRun whether only its options and input are checked, and nothing is made or claimed
    */
   public record Admit(
       JobSpec spec,
@@ -83,8 +85,23 @@ public final class DriverMessage {
       Optional<Restoring> restored,
       Optional<Resumed> resumed,
       Optional<JobMetadata.Context> context,
-      PastInput input)
-      implements ToDriver {}
+      PastInput input,
+      boolean isDryRun)
+      implements ToDriver {
+    public static Admit dryRun(JobSpec spec) {
+      return new Admit(
+          spec,
+          0,
+          new Claims.Known(Map.of(), List.of()),
+          false,
+          false,
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty(),
+          PastInput.NONE,
+          true);
+    }
+  }
 
   /**
    * What a job that has run before knows of its input.
@@ -149,8 +166,14 @@ public final class DriverMessage {
       Optional<JobMetadata.Context> context,
       List<FixedTable> tables,
       List<KeptInput.Need> kept,
+      Writes writes,
       Schemas schemas)
-      implements ToLeader {}
+      implements ToLeader {
+    /** For a job whose declarations are not to be recorded. */
+    Admitted(JobMetadata.Submitted job) {
+      this(job, Optional.empty(), List.of(), List.of(), Writes.NONE, Schemas.NONE);
+    }
+  }
 
   /** A published table that a job reads at one version. */
   public record FixedTable(String name, boolean optional) {}

@@ -25,7 +25,6 @@ import tessera.api.BadInputException;
 import tessera.api.Options;
 import tessera.api.Records;
 import tessera.core.spi.FileStore;
-import tessera.protocol.JobSpec;
 
 /** A job's options, which remember what was asked of them so that the rest can be refused. */
 public final class Arguments implements Options {
@@ -193,21 +192,6 @@ public final class Arguments implements Options {
   /** Whether any location that the job has asked for depends on the working directory. */
   public boolean hasRelativePaths() {
     return hasRelativePaths;
-  }
-
-  /** The table that a job publishes, without running its code. */
-  public static Optional<String> publishedTable(JobSpec job) {
-    return valueIn(job, "--publish");
-  }
-
-  /** An option's value, without running the job's code. */
-  public static Optional<String> valueIn(JobSpec job, String option) {
-    try {
-      return new Arguments(job.arguments(), job.directory()).optionalText(option);
-    } catch (BadInputException _) {
-      // A flag of the job's own.
-      return Optional.empty();
-    }
   }
 
   /** A URI as it is, or a path made absolute; only a root ends with a slash. */

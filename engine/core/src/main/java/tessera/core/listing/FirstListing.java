@@ -33,8 +33,12 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
   /** A listing, and what is to be recorded of it. */
   public record Taken(InputListing listing, ListingSummary summary, List<byte[]> pages) {}
 
-  /** Throws {@link Volumes.MissingException} if the listing may lack files. */
-  public Taken take(List<? extends Input<?>> inputs) throws IOException {
+  /**
+   * Throws {@link Volumes.MissingException} if the listing may lack files.
+   *
+   * @param output the directory that the job writes
+   */
+  public Taken take(List<? extends Input<?>> inputs, Optional<String> output) throws IOException {
     List<Lister.Source> mounted =
         inputs.stream()
             .flatMap(input -> Lister.Source.of(input).stream())
@@ -44,7 +48,7 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
     for (int attempt = 1; ; attempt++) {
       Mounts before = locations.isEmpty() ? Mounts.NONE : store.mounts();
       Lister lister = new Lister(store, ownStaging);
-      ListingSummary summary = list(inputs, lister, before);
+      ListingSummary summary = list(inputs, output, lister, before);
 
       Set<String> entrances = entrancesOf(lister.listing(Volumes.NONE));
       Collection<String> compared =
@@ -62,7 +66,8 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
     }
   }
 
-  private ListingSummary list(List<? extends Input<?>> inputs, Lister lister, Mounts mounts)
+  private ListingSummary list(
+      List<? extends Input<?>> inputs, Optional<String> output, Lister lister, Mounts mounts)
       throws IOException {
     List<ListingSummary.Hashed> hashes = new ArrayList<>();
     for (Input<?> input : inputs) {
@@ -72,7 +77,10 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
         if (files.isEmpty()) {
           ofJob.requireSame(source.location(), mounts);
         }
-        if (!input.mayBeOutput()) {
+        if (!input.mayBeOutput()
+            || output.isEmpty()
+            || !store.anyLiesIn(
+                files.stream().map(FileStore.Entry::location).toList(), output.get())) {
           hashes.add(ListingSummary.Hashed.of(source, files));
         }
       }

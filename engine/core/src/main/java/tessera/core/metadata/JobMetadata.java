@@ -128,6 +128,27 @@ public final class JobMetadata {
       return new Pins(others, followedOffset);
     }
 
+    /** The versions of a kept input's pieces, by their names. */
+    public Map<String, Long> piecesOf(String input) {
+      Map<String, Long> pieces = new TreeMap<>();
+      versions.forEach(
+          (key, version) -> {
+            if (key.startsWith(input + PIECE)) {
+              pieces.put(key.substring((input + PIECE).length()), version);
+            }
+          });
+      return pieces;
+    }
+
+    /** The tables' names, each with a version. */
+    public List<Map.Entry<String, Long>> tables() {
+      return new TreeMap<>(versions)
+          .entrySet().stream()
+              .filter(pin -> !pin.getKey().contains(PIECE))
+              .map(pin -> Map.entry(pin.getKey().replace(FOLLOWED, ""), pin.getValue()))
+              .toList();
+    }
+
     /** The tables that the job reads at one version. */
     public Map<String, Long> fixed() {
       Map<String, Long> fixed = new TreeMap<>(versions);
@@ -158,11 +179,10 @@ public final class JobMetadata {
   public final MetadataEntry<Ending> ending;
   public final MetadataEntry<Pins> pins;
 
-  /**
-   * Once its program has returned, the pieces of kept inputs that it read or left, by their keys as
-   * pins.
-   */
-  public final MetadataEntry<Pins> keptPieces;
+  /** Once its program has returned, the tables that it read and the pieces that it read or left. */
+  public final MetadataEntry<Pins> used;
+
+  private final MetadataEntry<Writes> writes;
 
   /**
    * The partitions of a kept input that it reads. With as many, it may not have to build that
@@ -191,7 +211,8 @@ public final class JobMetadata {
     ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
     keptPartitions = new MetadataEntry<>(term, "kept-partitions-" + id, Partitions.class);
-    keptPieces = new MetadataEntry<>(term, "kept-pieces-" + id, Pins.class);
+    used = new MetadataEntry<>(term, "kept-pieces-" + id, Pins.class);
+    writes = new MetadataEntry<>(term, "writes-" + id, Writes.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
@@ -235,9 +256,29 @@ public final class JobMetadata {
     return job().spec();
   }
 
+  public Writes writes() {
+    return writes
+        .get()
+        .orElseGet(
+            () ->
+                Writes.guess(
+                    spec(), Optional.of(used.get().orElse(Pins.NONE)).filter(_ -> hasResult())));
+  }
+
+  public void setWrites(Writes next, Term.Changes changes) {
+    writes.set(next, changes);
+  }
+
+  /** Whether its program has returned, and what it publishes or keeps has been committed. */
+  public boolean hasResult() {
+    return publication.get().isPresent()
+        || ending.get().filter(end -> end.state == JobState.DONE).isPresent();
+  }
+
   /** What a client needs to tell whether this is the job that it means. */
   public Reply.Specified specified() {
-    return new Reply.Specified(spec(), context.get().orElseThrow().hasRelativePaths());
+    return new Reply.Specified(
+        spec(), context.get().orElseThrow().hasRelativePaths(), job().serves());
   }
 
   /** Whether a checkpoint of this serving job is known to have had three copies. */
@@ -318,7 +359,8 @@ public final class JobMetadata {
   public void erase(Term.Changes changes) {
     strip(changes);
     context.clear(changes);
-    keptPieces.clear(changes);
+    used.clear(changes);
+    writes.clear(changes);
     listing.erase(changes);
     events.erase(changes);
     changes.delete(SUBMITTED + id).delete("ending-" + id);

@@ -10,7 +10,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Column;
@@ -192,14 +191,7 @@ final class ColumnKeeper implements Keeper {
             "it names %d columns, and this job writes %d values for a vertex"
                 .formatted(given.size(), Math.max(0, values)));
       }
-      return IntStream.rangeClosed(1, values)
-          .mapToObj(
-              field ->
-                  declared.size() == fields
-                      ? "_" + declared.get(field).name()
-                      : field == 1 ? "" : Integer.toString(field))
-          .map(given.getFirst()::concat)
-          .toList();
+      return Keeper.namesOfFields(given.getFirst(), declared, values);
     }
 
     @Override

@@ -2,6 +2,7 @@ package tessera.core.coordinator.catalog;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -12,6 +13,7 @@ import tessera.api.Column;
 import tessera.api.Row;
 import tessera.core.backup.BackupContents;
 import tessera.core.job.Publishing;
+import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.published.StoredPiece;
 import tessera.core.published.WriteStep;
@@ -82,6 +84,11 @@ public final class Catalog {
       return promotion == null ? number : promotion.id;
     }
 
+    Stream<Long> numbersOf(long id) {
+      return Stream.concat(
+          Stream.of(id), promotions.keySet().stream().filter(number -> idOf(number) == id));
+    }
+
     /** With no versions, the table is dropped. */
     Names with(String name, KeptVersions versions, long last) {
       Names next = new Names(new TreeMap<>(latest), last, new TreeMap<>(kept), promotions);
@@ -122,6 +129,7 @@ public final class Catalog {
       implements Staged {}
 
   public final KeptInputs keptInputs;
+  public final JobResults results = new JobResults(this);
 
   private final Term term;
   private final TickClock clock;
@@ -185,7 +193,7 @@ public final class Catalog {
   }
 
   /** Adds the publication of a staged version to a write, and returns the new version. */
-  public TableInfo publish(StagedVersion stagedVersion, JobSpec job, Term.Changes changes) {
+  public TableInfo publish(StagedVersion stagedVersion, JobMetadata job, Term.Changes changes) {
     List<WriteStep.Written> shards = stagedVersion.written.inOrder();
     Manifest manifest = stagedVersion.manifest;
     TableInfo info =
@@ -200,8 +208,9 @@ public final class Catalog {
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
             fewestHolders(manifest));
-    copyToStore(job, manifest);
-    add(info, stagedVersion.files, manifest, Publishing.of(job), changes);
+    copyToStore(job.spec(), manifest);
+    add(info, stagedVersion.files, manifest, Publishing.of(job.spec()), changes);
+    intendedVersion(info.version()).recordAuthor(job, changes);
     return info;
   }
 
@@ -270,16 +279,21 @@ public final class Catalog {
     rename(intended.with(info.name(), kept, info.version()), changes);
   }
 
-  /**
-   * Retires all versions of a table, unless another has become live. {@code done} runs once that is
-   * durable.
-   */
-  void drop(String name, long version, Runnable done) {
-    Names next =
-        intended.latest.getOrDefault(name, 0L) == version
-            ? intended.with(name, KeptVersions.NONE, intended.lastVersion)
-            : intended;
-    term.write(rename(next, new Term.Changes()), done);
+  /** See {@link Request.DropTable}. */
+  void drop(String name, long newestSeen, Consumer<Reply> client) {
+    List<Long> numbers = intended.keptOf(name).versions();
+    long newest = numbers.stream().max(Long::compare).orElse(0L);
+    Names next = intended;
+    if (newest == newestSeen) {
+      next = intended.with(name, KeptVersions.NONE, intended.lastVersion);
+    } else if (numbers.stream().anyMatch(number -> intended.idOf(number) <= newestSeen)) {
+      client.accept(
+          Reply.error(
+              "the newest version of the table %s is %d, and not %d, so nothing was dropped"
+                  .formatted(name, newest, newestSeen)));
+      return;
+    }
+    term.write(rename(next, new Term.Changes()), () -> client.accept(new Reply.Accepted()));
   }
 
   /** Answers once the promotion is durable. A repeat of the request gets the same answer. */
@@ -345,18 +359,25 @@ public final class Catalog {
     return Optional.ofNullable(recorded.latest.get(name)).flatMap(this::info);
   }
 
-  /** The latest version, if its writing began after the dataset or job with this id was made. */
-  public Optional<TableInfo> latestWrittenAfter(String name, long id) {
-    return latest(name).filter(table -> isWrittenAfter(table, id));
+  /** The versions that a table keeps once the writes under way are done. */
+  KeptVersions intendedVersions(String name) {
+    return intended.keptOf(name);
   }
 
-  /** Whether a table keeps a version that the job with this name and id published. */
-  public boolean keepsVersionOf(String name, String job, long id) {
-    return kept(name).anyMatch(table -> table.job().equals(job) && isWrittenAfter(table, id));
+  /** One of those, or one that holds a live piece, by any of its numbers. */
+  TableVersion intendedVersion(long number) {
+    return Objects.requireNonNull(versions.get(idOf(number)));
   }
 
-  private boolean isWrittenAfter(TableInfo table, long id) {
-    return version(table.version()).orElseThrow().manifest().id() > id;
+  /** A version has several numbers, so two are compared by this. */
+  long idOf(long number) {
+    return intended.idOf(number);
+  }
+
+  /** Whether a version that the table keeps is live, or has ever been. */
+  boolean hasBeenLive(String name, long number) {
+    return intended.keptOf(name).stack().contains(number)
+        || intended.promotions.values().stream().anyMatch(each -> each.from == number);
   }
 
   /** The version of a table that is live once the writes under way are done. */
@@ -426,7 +447,7 @@ public final class Catalog {
     }
   }
 
-  /** {@code pinned} says whether a job needs a version. */
+  /** {@code pinned} says whether a job needs the version with a number. */
   public void tick(LongPredicate pinned) {
     long now = clock.now();
     if (now % Ticks.PER_SECOND == 0) {
@@ -443,7 +464,7 @@ public final class Catalog {
         version.usedTick = now;
       } else if (!version.isRemoved()
           && (now - version.usedTick > IDLE_TICKS || now - version.keptTick > MAX_RETIRED_TICKS)
-          && !pinned.test(id)) {
+          && intended.numbersOf(id).noneMatch(pinned::test)) {
         Names next = intended.withPromotions(all -> all.values().removeIf(each -> each.id == id));
         version.remove(rename(next, new Term.Changes()), () -> versions.remove(id));
       }

@@ -10,12 +10,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tessera.core.job.Arguments;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Pins;
 import tessera.core.metadata.MetadataEntry;
@@ -28,6 +27,7 @@ import tessera.protocol.KeptInfo;
 import tessera.protocol.Member;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Since;
 import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
 
@@ -49,9 +49,18 @@ public final class KeptInputs {
    *
    * @param older the pieces that it last had when the store lacked none, while the store lacks any
    *     of the live ones; otherwise empty
+   * @param origins for each live piece that changes have carried over, the version in which it was
+   *     first saved
    */
-  private record Entry(Map<String, Long> live, Map<String, Long> older) {
-    static final Entry NONE = new Entry(Map.of(), Map.of());
+  private record Entry(
+      Map<String, Long> live, Map<String, Long> older, @Since(10) Map<String, Long> origins) {
+    static final Entry NONE = new Entry(Map.of(), Map.of(), Map.of());
+
+    /** Whether a piece is live, and was already there in this version. */
+    boolean hasSince(String piece, long version) {
+      Long now = live.get(piece);
+      return now != null && Math.min(now, origins.getOrDefault(piece, now)) <= version;
+    }
   }
 
   private record Entries(Map<String, Entry> byName) {
@@ -115,7 +124,7 @@ public final class KeptInputs {
   }
 
   /** Why a job's pieces must not be committed: they would not fit, or would undo another job's. */
-  public Optional<String> conflict(StagedPieces staged, JobMetadata job) {
+  Optional<String> conflict(StagedPieces staged, JobMetadata job) {
     String name = staged.name();
     if (!staged.request().kept().source().equals(Optional.of(name))) {
       return Optional.empty();
@@ -136,7 +145,9 @@ public final class KeptInputs {
   public TableInfo commit(StagedPieces staged, JobMetadata job, Term.Changes changes) {
     String name = staged.name();
     Map<String, StoredPiece> pieces = staged.pieces(job.spec().name(), unixMillis.getAsLong());
-    if (pieces.containsKey(BASE) && staged.request().kept().source().equals(Optional.of(name))) {
+    Optional<String> source = staged.request().kept().source();
+    boolean carriesOver = pieces.containsKey(BASE) && source.equals(Optional.of(name));
+    if (carriesOver) {
       // A column that was dropped while it was being carried over stays dropped.
       pieces.keySet().retainAll(intended.of(name).live.keySet());
     }
@@ -154,16 +165,18 @@ public final class KeptInputs {
                   .formatted(name, String.join(",", gone))));
     }
     catalog.copyToStore(job.spec(), staged.manifest());
-    TableInfo version = add(name, pieces, staged.manifest(), changes);
+    TableInfo version = add(name, pieces, staged.manifest(), carriesOver, changes);
+    catalog.intendedVersion(version.version()).recordAuthor(job, changes);
+    List<String> saved = carriesOver ? List.of(BASE) : List.copyOf(pieces.keySet());
+    job.setWrites(job.writes().withPieces(name, saved), changes);
     Map<String, Long> left = new TreeMap<>();
     (pieces.containsKey(BASE) ? Set.of(BASE) : pieces.keySet())
         .forEach(piece -> left.put(piece, version.version()));
     if (pieces.containsKey(BASE)) {
-      // Later jobs may replace the columns that it carried over, and its result is still there.
-      job.pins
-          .get()
-          .ifPresent(
-              pins -> job.pins.set(only(pins, key -> !key.matches(".*" + PIECE + ".+")), changes));
+      // Later jobs may replace the new input's columns, or those that it did not take from its
+      // source, and its result is still there.
+      unpin(job, name, _ -> true, changes);
+      source.ifPresent(from -> unpin(job, from, piece -> !pieces.containsKey(piece), changes));
     }
     job.pins.set(with(job.pins, name, left), changes);
     return version;
@@ -172,58 +185,48 @@ public final class KeptInputs {
   /** Adds durable pieces to a write. With a base among them, they replace all that had the name. */
   public TableInfo add(
       String name, Map<String, StoredPiece> pieces, Manifest manifest, Term.Changes changes) {
+    return add(name, pieces, manifest, /* carriesOver= */ false, changes);
+  }
+
+  private TableInfo add(
+      String name,
+      Map<String, StoredPiece> pieces,
+      Manifest manifest,
+      boolean carriesOver,
+      Term.Changes changes) {
     Entry before = intended.of(name);
     TableInfo version = catalog.add(name, pieces, manifest, changes);
     Map<String, Long> live = new TreeMap<>(pieces.containsKey(BASE) ? Map.of() : before.live);
     pieces.keySet().forEach(piece -> live.put(piece, version.version()));
-    Set<Status.InStore> states = statesOf(before.live);
-    boolean stored =
-        states.contains(Status.InStore.CURRENT) && !states.contains(Status.InStore.NOT_YET);
-    set(name, new Entry(live, stored ? before.live : before.older), changes);
+    Map<String, Long> origins = new TreeMap<>(before.origins);
+    if (carriesOver) {
+      before.live.forEach(origins::putIfAbsent);
+    } else {
+      origins.keySet().removeAll(pieces.keySet());
+    }
+    origins.keySet().retainAll(live.keySet());
+    set(name, new Entry(live, newestInStore(before), origins), changes);
     return version;
   }
 
-  /** Notes what a job whose program has returned has read and left. Its pins end with it. */
-  public void recordUse(JobMetadata job, Term.Changes changes) {
-    job.pins
-        .get()
-        .map(pins -> only(pins, key -> key.contains(PIECE)))
-        .filter(pins -> !pins.versions().isEmpty())
-        .ifPresent(pins -> job.keptPieces.set(pins, changes));
+  /** The newest base that the store has, with the newest that it has of each of its columns. */
+  private Map<String, Long> newestInStore(Entry entry) {
+    Map<String, Long> stored = new TreeMap<>(entry.live);
+    stored.values().removeIf(version -> inStore(version) != Status.InStore.CURRENT);
+    Long base = entry.live.get(BASE);
+    if (base == null || stored.isEmpty() || inStore(base) == Status.InStore.NOT_YET) {
+      return entry.older;
+    }
+    stored.put(BASE, base);
+    if (base.equals(entry.older.get(BASE))) {
+      entry.older.forEach(stored::putIfAbsent);
+    }
+    return stored;
   }
 
-  /** How a piece that a job has read or left has changed since, if any has. */
-  public Optional<String> whyOutdated(JobMetadata job) {
-    Pins pins = job.keptPieces.get().or(job.pins::get).orElse(Pins.NONE);
-    return only(pins, key -> key.contains(PIECE)).versions().entrySet().stream()
-        .flatMap(
-            pin -> {
-              String[] names = pin.getKey().split(PIECE, -1);
-              return change(names[0], names[1], pin.getValue(), intended.of(names[0]).live)
-                  .stream();
-            })
-        .findFirst();
-  }
-
-  /**
-   * What a failed job would replace if it went on, though that was saved after the job was
-   * submitted.
-   */
-  public Optional<String> laterThan(JobMetadata job) {
-    Optional<String> target = Arguments.valueIn(job.spec(), "--keep");
-    String name = target.or(() -> Arguments.valueIn(job.spec(), "--graph")).orElse("");
-    List<String> columns =
-        Arguments.valueIn(job.spec(), "--into")
-            .map(all -> List.of(all.split(",", -1)))
-            .orElse(List.of());
-    return piecesOf(recorded.of(name).live).stream()
-        .filter(
-            piece ->
-                target.isPresent() ? piece.name().equals(BASE) : columns.contains(piece.name()))
-        .filter(
-            piece -> piece.version().manifest().id() > job.id && job.publication.get().isEmpty())
-        .findFirst()
-        .map(piece -> nameOf(name, piece.name()));
+  /** The versions of an input's pieces, once the writes under way are done. */
+  Map<String, Long> intendedPieces(String name) {
+    return new TreeMap<>(intended.of(name).live);
   }
 
   /** The caller confirms its leadership before it passes on the reply. */
@@ -233,7 +236,7 @@ public final class KeptInputs {
           client.accept(
               new Reply.KeptInputs(
                   recorded.byName.keySet().stream().sorted().map(this::describe).toList()));
-      case Request.DropKept(String name, var pieces) -> drop(name, stillLive(name, pieces), client);
+      case Request.DropKept(String name, var pieces) -> drop(name, pieces, client);
       case Request.RollBackKept(String name, var pieces) ->
           rollBack(name, stillLive(name, pieces), client);
     }
@@ -245,11 +248,26 @@ public final class KeptInputs {
     return live;
   }
 
-  private void drop(String name, Map<String, Long> pieces, Consumer<Reply> client) {
-    Entry next =
-        new Entry(new TreeMap<>(intended.of(name).live), new TreeMap<>(intended.of(name).older));
-    next.live.keySet().removeAll(pieces.keySet());
-    next.older.keySet().removeAll(pieces.keySet());
+  private void drop(String name, Map<String, Long> seen, Consumer<Reply> client) {
+    Entry entry = intended.of(name);
+    Set<String> meant = new TreeSet<>(seen.keySet());
+    meant.removeIf(piece -> !entry.hasSince(piece, seen.getOrDefault(piece, 0L)));
+    if (meant.contains(BASE)) {
+      meant.addAll(entry.live.keySet());
+    }
+    for (String piece : meant) {
+      long now = entry.live.getOrDefault(piece, 0L);
+      if (now > seen.getOrDefault(piece, 0L)) {
+        client.accept(
+            Reply.error(
+                "%s has the later version %d, so nothing was dropped"
+                    .formatted(nameOf(name, piece), now)));
+        return;
+      }
+    }
+    Entry next = new Entry(new TreeMap<>(entry.live), new TreeMap<>(entry.older), entry.origins);
+    next.live.keySet().removeAll(meant);
+    next.older.keySet().removeAll(meant);
     term.write(set(name, next, new Term.Changes()), () -> client.accept(new Reply.Accepted()));
   }
 
@@ -282,7 +300,7 @@ public final class KeptInputs {
       live.put(piece.name(), older);
     }
     term.write(
-        set(name, new Entry(live, entry.older), new Term.Changes()),
+        set(name, new Entry(live, entry.older, entry.origins), new Term.Changes()),
         () -> client.accept(new Reply.Accepted()));
   }
 
@@ -321,8 +339,11 @@ public final class KeptInputs {
         .forEach(
             (name, entry) -> {
               if (!entry.older.isEmpty()
-                  && !statesOf(entry.live).contains(Status.InStore.NOT_YET)) {
-                term.write(set(name, new Entry(entry.live, Map.of()), new Term.Changes()));
+                  && entry.live.values().stream()
+                      .map(this::inStore)
+                      .noneMatch(Status.InStore.NOT_YET::equals)) {
+                term.write(
+                    set(name, new Entry(entry.live, Map.of(), entry.origins), new Term.Changes()));
               }
             });
   }
@@ -340,12 +361,12 @@ public final class KeptInputs {
         : nameOf(version.name(), pieces.contains(BASE) ? BASE : String.join(",", pieces));
   }
 
-  private static String nameOf(String name, String piece) {
+  static String nameOf(String name, String piece) {
     return (piece.equals(BASE) ? "" : "the column " + piece + " of ") + "the graph " + name;
   }
 
-  private static Optional<String> change(
-      String name, String piece, long version, Map<String, Long> live) {
+  /** How a piece differs from the version that a job knows, which is 0 for none. */
+  static Optional<String> change(String name, String piece, long version, Map<String, Long> live) {
     long now = live.getOrDefault(piece, 0L);
     return Optional.of(
             nameOf(name, piece)
@@ -354,10 +375,8 @@ public final class KeptInputs {
         .filter(_ -> now != version);
   }
 
-  private Set<Status.InStore> statesOf(Map<String, Long> pieces) {
-    return pieces.values().stream()
-        .map(id -> catalog.version(id).map(TableVersion::inStore).orElse(Status.InStore.NOT_YET))
-        .collect(Collectors.toSet());
+  private Status.InStore inStore(long version) {
+    return catalog.version(version).map(TableVersion::inStore).orElse(Status.InStore.NOT_YET);
   }
 
   /** In the order of their names, and so with the base first. */
@@ -378,11 +397,7 @@ public final class KeptInputs {
   }
 
   private static Map<String, Long> pinned(String name, JobMetadata job) {
-    Map<String, Long> pieces = new TreeMap<>();
-    only(job.pins.get().orElse(Pins.NONE), key -> key.startsWith(name + PIECE))
-        .versions()
-        .forEach((key, version) -> pieces.put(key.substring((name + PIECE).length()), version));
-    return pieces;
+    return job.pins.get().orElse(Pins.NONE).piecesOf(name);
   }
 
   private static Pins with(MetadataEntry<Pins> entry, String name, Map<String, Long> pieces) {
@@ -392,9 +407,13 @@ public final class KeptInputs {
     return pins.withVersions(versions);
   }
 
-  private static Pins only(Pins pins, Predicate<String> keys) {
+  private static void unpin(
+      JobMetadata job, String name, Predicate<String> pieces, Term.Changes changes) {
+    Pins pins = job.pins.get().orElse(Pins.NONE);
     Map<String, Long> versions = new TreeMap<>(pins.versions());
-    versions.keySet().removeIf(keys.negate());
-    return pins.withVersions(versions);
+    pins.piecesOf(name).keySet().stream()
+        .filter(pieces)
+        .forEach(piece -> versions.remove(name + PIECE + piece));
+    job.pins.set(pins.withVersions(versions), changes);
   }
 }

@@ -32,7 +32,7 @@ record KeptVersions(int limit, List<Entry> entries) {
     return entries.stream().map(Entry::version).toList();
   }
 
-  private List<Long> stack() {
+  List<Long> stack() {
     return entries.stream().filter(entry -> !entry.aside).map(Entry::version).toList();
   }
 

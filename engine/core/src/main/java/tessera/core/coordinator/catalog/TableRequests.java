@@ -47,8 +47,7 @@ public record TableRequests(
                   ? describe(catalog.info(number).stream())
                   : new Reply.VersionGone());
       case Request.PromoteVersion promotion -> catalog.promote(promotion, client);
-      case Request.DropTable(String name, long version) ->
-          catalog.drop(name, version, () -> client.accept(new Reply.Accepted()));
+      case Request.DropTable(String name, long version) -> catalog.drop(name, version, client);
       case Request.Lookup lookup ->
           withVersion(
               lookup.version(),

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import tessera.core.health.FailureDetector;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardLocation;
 import tessera.core.published.StoredPiece;
@@ -18,6 +20,7 @@ final class TableVersion implements Dataset.Owner {
   static final String CONTENTS = "table-contents-";
   static final String MANIFEST = "table-manifest-";
   static final String PIECES = "table-pieces-";
+  private static final String AUTHOR = "table-author-";
 
   /**
    * The info has the copies that the version was published with, or three once it has had those.
@@ -26,6 +29,9 @@ final class TableVersion implements Dataset.Owner {
 
   /** Those of a kept input, by name. A version that has any has no rows. */
   record Pieces(Map<String, StoredPiece> byName) {}
+
+  /** The id of the job that saved it. */
+  private record Author(long job) {}
 
   /** When it was last among the kept versions, and when a client last read it. */
   long keptTick;
@@ -37,6 +43,7 @@ final class TableVersion implements Dataset.Owner {
   private final Dataset dataset;
   private final Term term;
   private final Function<TableInfo, String> naming;
+  private final MetadataEntry<Author> author;
   private boolean removed;
 
   TableVersion(
@@ -51,6 +58,7 @@ final class TableVersion implements Dataset.Owner {
     this.dataset = dataset;
     this.term = term;
     this.naming = naming;
+    author = new MetadataEntry<>(term, AUTHOR + id(), Author.class);
     keptTick = nowTick;
     usedTick = nowTick;
   }
@@ -63,8 +71,21 @@ final class TableVersion implements Dataset.Owner {
     }
   }
 
+  void recordAuthor(JobMetadata job, Term.Changes changes) {
+    author.set(new Author(job.id), changes);
+  }
+
+  /**
+   * The stamp at which its job was submitted. If it was restored, or saved before format 10, the
+   * stamp at which its writing began.
+   */
+  long submitted() {
+    return author.get().map(Author::job).orElse(dataset.id());
+  }
+
   void remove(Term.Changes changes, Runnable done) {
     removed = true;
+    author.clear(changes);
     term.write(
         changes.delete(CONTENTS + id()).delete(MANIFEST + id()).delete(PIECES + id()),
         () -> {

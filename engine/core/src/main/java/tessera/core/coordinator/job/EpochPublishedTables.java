@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.catalog.StagedPieces;
 import tessera.core.driver.DriverMessage;
@@ -58,29 +57,33 @@ final class EpochPublishedTables {
    * version.
    */
   Steps.OpenedTable open(String name, boolean latest) {
-    if (latest) {
-      followed.add(name);
-    }
     String key = JobMetadata.Pins.keyOf(name, latest);
-    // One version is mostly pinned when the job is admitted, and never moves.
-    boolean settled = !latest && (pins().containsKey(key) || metadata.inputs.get().isPresent());
-    if (!settled && !isPinnedToLatest(name, latest)) {
+    boolean pinned = pins().containsKey(key);
+    // A batch job may replay rounds, or go on from their results, so its versions never move.
+    if (latest && metadata.job().serves()) {
+      followed.add(name);
+      pinned = isPinnedToLatest(name);
+    } else if (!latest) {
+      // It was mostly pinned at admission. A table that is required and missing is left open.
+      pinned |= metadata.inputs.get().isPresent() || latestVersion(name) == 0;
+    }
+    if (!pinned) {
       Map<String, Long> next = new TreeMap<>(pins());
       next.put(key, latestVersion(name));
       metadata.term.write(metadata.pins.changeTo(recorded().withVersions(next)));
     }
-    Optional<TableInfo> table = catalog.info(pins().getOrDefault(key, 0L));
-    long offset = latest ? recorded().followedOffset() : 0;
-    return new Steps.OpenedTable(table, table.map(info -> info.version() + offset).orElse(0L));
+    long version = pins().getOrDefault(key, 0L);
+    long offset = latest && version > 0 ? recorded().followedOffset() : 0;
+    return new Steps.OpenedTable(catalog.info(version), version + offset);
   }
 
   /** Whether a table that the job follows has been published or dropped since it was opened. */
   boolean isAnyFollowedOutdated() {
-    return followed.stream().anyMatch(name -> !isPinnedToLatest(name, true));
+    return followed.stream().anyMatch(name -> !isPinnedToLatest(name));
   }
 
-  private boolean isPinnedToLatest(String name, boolean follows) {
-    return pins().getOrDefault(JobMetadata.Pins.keyOf(name, follows), 0L) == latestVersion(name);
+  private boolean isPinnedToLatest(String name) {
+    return pins().getOrDefault(JobMetadata.Pins.keyOf(name, true), 0L) == latestVersion(name);
   }
 
   private long latestVersion(String name) {
@@ -224,13 +227,9 @@ final class EpochPublishedTables {
 
   /** Why what was written cannot be kept, if another job or a drop has come in between. */
   Optional<Failure> conflict() {
-    return written.stream()
-        .flatMap(
-            each ->
-                each instanceof StagedPieces pieces
-                    ? catalog.keptInputs.conflict(pieces, metadata).stream()
-                    : Stream.empty())
-        .findFirst()
+    return catalog
+        .results
+        .conflict(metadata, written)
         .map(why -> new Failure(Failure.Kind.ERROR, why, ""));
   }
 

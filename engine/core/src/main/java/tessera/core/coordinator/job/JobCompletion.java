@@ -119,13 +119,12 @@ final class JobCompletion {
     Term.Changes changes = new Term.Changes();
     for (Catalog.Staged staged : written) {
       switch (staged) {
-        case Catalog.StagedVersion table ->
-            announce(catalog.publish(table, metadata.spec(), changes));
+        case Catalog.StagedVersion table -> announce(catalog.publish(table, metadata, changes));
         case StagedPieces pieces ->
             announce(pieces, catalog.keptInputs.commit(pieces, metadata, changes));
       }
     }
-    catalog.keptInputs.recordUse(metadata, changes);
+    metadata.pins.get().ifPresent(pins -> metadata.used.set(pins, changes));
     if (publication.isEmpty()) {
       stop(JobState.DONE, Optional.empty(), changes);
       return;

@@ -5,6 +5,7 @@ import java.io.OutputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import tessera.api.Column;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.Snapshot;
@@ -43,6 +44,18 @@ public interface Keeper {
 
   /** Goes on from the lines of the keeper that this one replaces within an epoch. */
   default void takeOver(Keeper earlier) {}
+
+  /** The columns of a job that is given one name, and writes several values after each id. */
+  static List<String> namesOfFields(String name, List<Column> declared, int values) {
+    return IntStream.rangeClosed(1, values)
+        .mapToObj(
+            field ->
+                declared.size() == values + 1
+                    ? "_" + declared.get(field).name()
+                    : field == 1 ? "" : Integer.toString(field))
+        .map(name::concat)
+        .toList();
+  }
 
   /** The type of each piece by its name, or nothing if this worker cannot tell. */
   Map<String, String> pieces();

@@ -22,6 +22,7 @@ import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
+import tessera.protocol.Failure;
 import tessera.protocol.Placement;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Wire;
@@ -53,7 +54,11 @@ final class PublishedInputTable implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) {
     Steps.OpenedTable opened = steps.openTable(input.table(), followsLatest());
     Optional<TableInfo> table = opened.table();
-    if (table.isEmpty() && input.mode() == PublishedInput.Mode.REQUIRED) {
+    if (table.isEmpty() && opened.version() > 0) {
+      throw new Failure.Expected(
+          "version %d of the table %s, which the job reads, is gone; run the job anew. To keep a serving job's updates, back it up and restore it"
+              .formatted(opened.version(), input.table()));
+    } else if (table.isEmpty() && input.mode() == PublishedInput.Mode.REQUIRED) {
       throw new BadInputException(
           TableInfo.noSuchTable(input.table())
               + ". A job that is run without --cluster gets a new cluster, which has no tables");

@@ -1,16 +1,17 @@
-package tessera.core.job;
+package tessera.core.metadata;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.protocol.JobSpec;
 
-class PublishedTableOptionTest {
+class WritesTest {
   @Test
   void flagOfTheJobsOwnThatIsNamedPublishNamesNoTable() {
-    assertThat(Arguments.publishedTable(job("--publish", "--rounds", "3"))).isEmpty();
-    assertThat(Arguments.publishedTable(job("--publish", "ranks"))).contains("ranks");
+    assertThat(Writes.guess(job("--publish", "--rounds", "3"), Optional.empty()).table()).isEmpty();
+    assertThat(Writes.guess(job("--publish", "ranks"), Optional.empty()).table()).contains("ranks");
   }
 
   private static JobSpec job(String... arguments) {
