@@ -8,7 +8,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
-import tessera.core.coordinator.job.StoreFallback;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
 import tessera.protocol.Event;
@@ -101,8 +100,7 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
           if (request.submission().orElse(submission) == submission) {
             if (request.fromStore()) {
               var rest = new Request.Resume(job.name(), Optional.of(submission));
-              new StoreFallback(job.metadata(), job.dataset())
-                  .order(job.state(), client, () -> resume(rest, client));
+              job.storeFallback().order(job.state(), client, () -> resume(rest, client));
             } else {
               submissions.resume(job, request.replacesLater(), client);
             }

@@ -281,6 +281,11 @@ public final class JobMetadata {
         spec(), context.get().orElseThrow().hasRelativePaths(), job().serves());
   }
 
+  /** Whether its tables hold outside updates, which nothing could make again. */
+  public boolean isIrreplaceable() {
+    return job().serves();
+  }
+
   /** Whether a checkpoint of this serving job is known to have had three copies. */
   public boolean hadAllCopies() {
     return hadAllCopies;

@@ -235,10 +235,13 @@ public final class SavedMeansDurable extends Invariant implements Observer {
             : 0);
   }
 
-  /** Only a batch job may, and only where one without a store could give its checkpoint up. */
+  /**
+   * Only a batch job may lose by it, and only where one without a store could give its checkpoint
+   * up.
+   */
   private void checkTurningToStore(Saved before, Manifest after) {
     world.reach("a job turned to the copy in its store");
-    if (before.serves) {
+    if (before.serves && before.manifest.id() != after.id()) {
       broken("%s went back to its store by itself", before.spec.name());
     }
     noteUnrecoverable(List.of(before));

@@ -311,10 +311,7 @@ public final class JobRun implements Launcher.Listener {
               + " is missing or corrupt");
     } else if (!result.unavailable().isEmpty()) {
       String file = result.unavailable().getFirst().fileName();
-      String why = "no good copy of checkpoint file " + file + " is within reach";
-      endEpoch();
-      awaitCheckpoint(why);
-      epochFailed(why);
+      restoreAgain("no good copy of checkpoint file " + file + " is within reach");
     } else {
       if (downtime.isOn() && !downtime.isRebalancing()) {
         checkpoints.state.saveNextRound();
@@ -326,13 +323,21 @@ public final class JobRun implements Launcher.Listener {
     }
   }
 
+  private void restoreAgain(String why) {
+    endEpoch();
+    awaitCheckpoint(why);
+    epochFailed(why);
+  }
+
   private void awaitCheckpoint(String why) {
     waitingFor = "waiting for its checkpoint: " + why;
     notBeforeTick = clock.now() + (readiness.keepWaitingOrDiscard(why) ? RESTORE_PAUSE_TICKS : 0);
   }
 
   private void checkpointLost(String why) {
-    if (metadata.job().serves()) {
+    if (metadata.isIrreplaceable() && readiness.fallback.mayReplace()) {
+      restoreAgain(why);
+    } else if (metadata.isIrreplaceable()) {
       String message =
           "the checkpoint cannot be restored, because %s. It holds acknowledged updates, so the job stops; put a copy back and resume it, or cancel it"
               .formatted(why);
@@ -446,6 +451,10 @@ public final class JobRun implements Launcher.Listener {
   public boolean canServe() {
     return metadata.job().serves()
         && metadata.ending.get().filter(ending -> ending.state() != JobState.FAILED).isEmpty();
+  }
+
+  public StoreFallback storeFallback() {
+    return readiness.fallback;
   }
 
   public JobMetadata metadata() {

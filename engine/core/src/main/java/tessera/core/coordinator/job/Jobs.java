@@ -26,6 +26,7 @@ import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.store.Dataset;
 import tessera.core.store.Store;
+import tessera.core.store.StoreCheck;
 import tessera.core.task.Scope;
 import tessera.core.task.TickClock;
 import tessera.protocol.EpochPlan;
@@ -105,6 +106,7 @@ public final class Jobs {
             metadata,
             checkpoints.dataset,
             downtime,
+            new StoreFallback(metadata, dataset, new StoreCheck(store)),
             () -> all().stream().anyMatch(JobRun::servesAndIsRecovering));
     var members = new EpochMembers(clock, ranks, metadata, executors, health, experience);
     JobRun.EpochFactory epochs =

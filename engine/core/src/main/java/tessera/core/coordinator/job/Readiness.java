@@ -21,8 +21,9 @@ import tessera.protocol.Member;
 
 /**
  * Whether a job's next epoch can begin: it needs enough workers, and every part of its checkpoint.
- * A job that has acknowledged outside updates waits for a missing part indefinitely. Any other
- * turns to the copy in its store, or else soon recomputes from its input. Runs on the event loop.
+ * Without a part, it turns to the copy in its store if it may. Otherwise a job whose tables hold
+ * outside updates waits indefinitely, and any other soon recomputes from its input. Runs on the
+ * event loop.
  */
 final class Readiness {
   /** After a restart of everything, workers get this long to find the controller again. */
@@ -45,6 +46,9 @@ final class Readiness {
   private long missedSinceTick = -1;
   private boolean holdersWereAbsent;
 
+  /** Why the last epoch could not restore an irreplaceable checkpoint, until the store is tried. */
+  private Optional<String> unreadable = Optional.empty();
+
   /** Whether an epoch has got as far as the restore during the present wait. */
   private boolean hasReloaded;
 
@@ -54,6 +58,7 @@ final class Readiness {
       JobMetadata metadata,
       Dataset dataset,
       Downtime downtime,
+      StoreFallback fallback,
       BooleanSupplier servingJobRecovers) {
     this.failureDetector = failureDetector;
     this.clock = clock;
@@ -61,7 +66,7 @@ final class Readiness {
     this.dataset = dataset;
     this.downtime = downtime;
     this.servingJobRecovers = servingJobRecovers;
-    fallback = new StoreFallback(metadata, dataset);
+    this.fallback = fallback;
     inheritedCheckpoint = metadata.checkpoint.get().isPresent();
   }
 
@@ -113,6 +118,11 @@ final class Readiness {
   }
 
   private Optional<String> awaitHoldersOrDiscard() {
+    if (unreadable.isPresent()
+        && fallback.replace(unreadable.get()) == StoreFallback.Outcome.READING) {
+      return unreadable.map(Readiness::readingTheStore);
+    }
+    unreadable = Optional.empty();
     Set<String> alive = failureDetector.names();
     Optional<Manifest.SavedFile> missing =
         metadata.checkpoint.get().flatMap(manifest -> RestorePlan.outOfReach(manifest, alive));
@@ -126,13 +136,24 @@ final class Readiness {
     List<String> absent =
         missing.get().holders().stream().filter(holder -> !alive.contains(holder)).toList();
     String why = "none of " + absent + " is answering";
-    if (!metadata.job().serves() && !mayBeDialling() && fallback.doWithout(alive, why)) {
-      return Optional.empty();
-    }
-    return waitOrDiscard(why) && !reloadsMeanwhile()
-        ? Optional.of(
-            "waiting for " + absent + ", which hold part of its checkpoint" + fallback.offer())
-        : Optional.empty();
+    return switch (mayBeDialling()
+        ? StoreFallback.Outcome.NO_COPY
+        : fallback.doWithout(alive, why)) {
+      case TURNED -> Optional.empty();
+      case READING -> Optional.of(readingTheStore(why));
+      case NO_COPY ->
+          waitOrDiscard(why) && !reloadsMeanwhile()
+              ? Optional.of(
+                  "waiting for "
+                      + absent
+                      + ", which hold part of its checkpoint"
+                      + fallback.offer())
+              : Optional.empty();
+    };
+  }
+
+  private static String readingTheStore(String why) {
+    return "reading the copy in its store, because " + why;
   }
 
   private boolean mayBeDialling() {
@@ -143,7 +164,7 @@ final class Readiness {
   private boolean reloadsMeanwhile() {
     List<Member> members = metadata.owners.get().map(JobMetadata.Owners::members).orElse(List.of());
     return !hasReloaded
-        && !metadata.job().serves()
+        && !metadata.isIrreplaceable()
         && !mayBeDialling()
         && metadata.inputs.get().filter(inputs -> !inputs.loaded().isEmpty()).isPresent()
         && 2 * members.stream().filter(failureDetector::isAlive).count() > members.size();
@@ -155,12 +176,13 @@ final class Readiness {
    */
   boolean keepWaitingOrDiscard(String why) {
     hasReloaded = true;
+    unreadable = Optional.of(why).filter(_ -> metadata.isIrreplaceable());
     return waitOrDiscard(why);
   }
 
   private boolean waitOrDiscard(String why) {
     missedSinceTick = missedSinceTick < 0 ? clock.now() : missedSinceTick;
-    if (metadata.job().serves()
+    if (metadata.isIrreplaceable()
         || mayBeDialling()
         || clock.now() - missedSinceTick < TIMEOUT_TICKS) {
       return true;
