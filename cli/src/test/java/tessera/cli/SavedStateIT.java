@@ -48,6 +48,9 @@ class SavedStateIT {
       IntStream.range(0, 60).mapToObj(i -> "http://host" + i % 6 + "/" + i).toList();
   private static final int COMPLETED_URLS = 10;
 
+  /** Of the table "rolled". It has the distances from page-100. */
+  private static final int ROLLED_BACK_VERSION = 6;
+
   /** Only the first five URLs of host0 may be fetched. */
   private static final CrawlLimitParams LIMIT =
       CrawlLimitParams.newBuilder().setKey("host0").setLimit(5).build();
@@ -89,6 +92,10 @@ class SavedStateIT {
 
   static Stream<String> fullArchives() throws IOException {
     return archives().stream().filter(name -> !name.equals(OLDEST));
+  }
+
+  static Stream<String> archivesWithAStore() throws IOException {
+    return archives().stream().filter(name -> !name.startsWith("0.1.0"));
   }
 
   @ParameterizedTest(name = "{0}")
@@ -143,6 +150,54 @@ class SavedStateIT {
 
       checkVisitsWithoutInput(cluster);
     }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("archivesWithAStore")
+  void keptGraphsVersionsAndMailboxesAreReadFromWorkersAndBackups(String archive) throws Exception {
+    unpack(ARCHIVES.resolve(archive));
+    try (TestCluster cluster = new TestCluster(work, 3, 1)) {
+      checkStored(cluster, "");
+      for (String name : List.of("web", "rolled", "letters")) {
+        cluster.start("restore", name + "-2", "--from=backups/" + name).succeeds();
+      }
+      checkStored(cluster, "-2");
+
+      cluster.start("table", "promote", "rolled", ROLLED_BACK_VERSION).succeeds();
+      assertThat(
+              cluster
+                  .client()
+                  .published("rolled")
+                  .get("page-107")
+                  .join()
+                  .orElseThrow()
+                  .getDouble(1))
+          .isEqualTo(3.5);
+    }
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("archivesWithAStore")
+  void copiesInTheStoreReplaceEveryWorkersDisk(String archive) throws Exception {
+    unpack(ARCHIVES.resolve(archive));
+    for (int worker = 0; worker < 3; worker++) {
+      Files.move(work.resolve("cluster/worker-" + worker), work.resolve("lost-" + worker));
+    }
+    try (TestCluster cluster = new TestCluster(work, 3, 1)) {
+      checkStored(cluster, "");
+    }
+  }
+
+  private void checkStored(TestCluster cluster, String suffix) throws IOException {
+    Path columns = work.resolve("columns" + suffix);
+    cluster
+        .start(
+            "graph", "export", "web" + suffix, "--columns=distance,component", "--output", columns)
+        .succeeds();
+    assertThat(Results.lines(columns))
+        .containsExactlyInAnyOrderElementsOf(lines(i -> "page-" + i + " " + i / 2.0 + " page-0"));
+    checkDistances(cluster.client(), "rolled" + suffix);
+    assertThat(cluster.client().table("letters" + suffix, "sums").get(0).join()).hasValue(0b1111);
   }
 
   /** Each job has answered since the upgrade, and so has saved its input. */
