@@ -74,10 +74,10 @@ class Commands:
         home = shell("bash", "-c", script, capture_output=True, text=True).stdout.strip()
         return os.path.join(home, "bin", "java")
 
-    def own_jar(self, directory):
+    def own_jar(self, directory, jobs="*"):
         """Compiles the check's own jobs into a jar in that directory."""
         tools, classes, jar = Path(self.java()).parent, directory / "classes", directory / "own.jar"
-        shell(tools / "javac", "-cp", f"{self.package}/lib/*", "-d", classes, *JOBS.glob("*.java"))
+        shell(tools / "javac", "-cp", f"{self.package}/lib/*", "-d", classes, *JOBS.glob(f"{jobs}.java"))
         shell(tools / "jar", "--create", "--file", jar, "-C", classes, ".")
         return jar
 

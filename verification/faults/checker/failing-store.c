@@ -1,6 +1,7 @@
 /* Preloaded into Tessera's processes, it lets each directory D in $CHECK_STORE fail.
  *
  * D.down   while it exists, nothing in D can be opened
+ * D.slow   while it exists, each file in D takes two seconds to open
  * D.steps  if it exists, it gets one byte for each rename or removal in D
  * D.error  while it exists, these steps fail, once D.steps is longer than it
  * D.stall  likewise, but they wait
@@ -54,6 +55,7 @@ int open64(const char *path, int flags, ...) {
     errno = EIO;
     return -1;
   }
+  if (length(path, "slow", name) >= 0) sleep(2);
   va_list rest;
   va_start(rest, flags);
   int mode = va_arg(rest, int);

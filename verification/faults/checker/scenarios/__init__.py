@@ -7,7 +7,7 @@ from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
 from . import chains, copies, moves, saved_graphs, shared_tables, stores, voters
-from . import built, kept, odd_graphs, versions
+from . import built, built_phases, hardware, kept, odd_graphs, versions
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -23,12 +23,18 @@ NEEDS = {
     moves.moves_of_ranks: (),
     moves.moves_of_changes_and_centroids: (),
     moves.moves_of_cleaned_links: (),
+    hardware.kept_urls_on_bad_hardware: ("isolated",),
+    hardware.kept_numbers_with_a_slow_store: ("isolated",),
+    hardware.own_jobs_on_bad_hardware: ("isolated",),
+    hardware.new_jobs_on_bad_hardware: ("isolated",),
+    hardware.versions_on_bad_hardware: ("isolated",),
     kept.kept_urls_under_fire: (),
     kept.kept_numbers_under_fire: (),
     kept.kept_graph_races: (),
     kept.kept_graph_in_a_store: (),
     built.sundries_under_fire: (),
     built.new_jobs_under_fire: (),
+    built_phases.kill_in_each_phase: (),
     versions.versions_under_fire: (),
     odd_graphs.odd_graphs_on_three_workers: (),
     odd_graphs.odd_graphs_on_one_worker: (),

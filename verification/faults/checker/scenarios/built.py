@@ -28,7 +28,7 @@ def new_jobs_under_fire(setting):
     with setting.cluster(workers=5, controllers=3, threads=2) as cluster:
         cluster.expect_everyone()
         jobs = Ambush(cluster, setting.files(), setting.seed)
-        for judge, *words in _new_jobs(setting.files(), random.Random(setting.seed)):
+        for judge, *words in new_jobs(setting.files(), random.Random(setting.seed)):
             jobs.strikes = [0]
             calm = jobs.expect("documented-results", judge, *words, partitions=2)
             jobs.strikes = [3]
@@ -37,7 +37,7 @@ def new_jobs_under_fire(setting):
             cluster.recorder.claim("identical", held, f"the same lines: {calm}, {struck}")
 
 
-def _new_jobs(files, draw):
+def new_jobs(files, draw):
     spell, sources = SPELLINGS["urls"], [draw.randrange(20_000) for _ in range(80_000)]
     ends = [(a, (a + int(20_000 * draw.random() ** 8)) % 20_000) for a in sources]
     graph = PlainGraph([(spell(a), spell(b), draw.choice([0.5, 1, 2])) for a, b in ends])

@@ -13,11 +13,11 @@ TABLE = "tables/marks"
 STEPS = "publish publish publish back back backfill publish back promote publish back".split()
 
 
-def versions_under_fire(setting):
+def versions_under_fire(setting, ambush=Ambush):
     """Every row of an edition holds its number. Each read must fit the steps around it."""
-    with setting.cluster(workers=5, controllers=3) as cluster:
+    with setting.cluster(workers=5, isolated=ambush.ISOLATED, controllers=3) as cluster:
         cluster.expect_everyone()
-        jobs, recorder = Ambush(cluster, setting.files(), setting.seed, [1]), cluster.recorder
+        jobs, recorder = ambush(cluster, setting.files(), setting.seed, [1]), cluster.recorder
         links = write_edges(setting.files(), "links", [(n, n + 1, 1) for n in range(3000)])
         reads, changes, lives, over = [], [], [], threading.Event()
 

@@ -328,7 +328,7 @@ def _upgrade(setting, lost_disks):
     with cluster:
         cluster.expect_everyone()
         draw, faults = random.Random(setting.seed), Faults(cluster)
-        jar = cluster.commands.own_jar(setting.directory)
+        jar = cluster.commands.own_jar(setting.directory, "Edition")
         with Traffic(cluster, setting.seed) as traffic:
             _keep_copies(cluster.controllers)
             down, *rest = draw.sample(cluster.controllers, 3)

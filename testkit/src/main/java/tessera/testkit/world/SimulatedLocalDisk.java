@@ -3,7 +3,9 @@ package tessera.testkit.world;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import tessera.core.spi.LocalDisk;
 
 /** One process's temporary files. They fill and fail with its machine's disk, and take no time. */
@@ -13,6 +15,7 @@ public final class SimulatedLocalDisk implements LocalDisk {
   private final World world;
   private final DiskHealth health;
   private final List<Content> open = new ArrayList<>();
+  private final Set<Content> reread = new HashSet<>();
   private long maxHeapBytes = Long.MAX_VALUE;
 
   SimulatedLocalDisk(World world, DiskHealth health) {
@@ -32,9 +35,12 @@ public final class SimulatedLocalDisk implements LocalDisk {
     }
   }
 
-  /** The same for each, since some are never read again. */
-  public void corruptAll() {
-    open.forEach(file -> file.corrupt(world.random()));
+  /** For each open file whose first read has been repeated, a way to damage it. */
+  public List<Runnable> damagesToRereadFiles() {
+    return open.stream()
+        .filter(reread::contains)
+        .<Runnable>map(file -> () -> file.corrupt(world.random()))
+        .toList();
   }
 
   /** A full disk is found by writing to it. */
@@ -63,6 +69,8 @@ public final class SimulatedLocalDisk implements LocalDisk {
     Content content = new Content(false);
     open.add(content);
     return new File() {
+      private long firstRead = -1;
+
       @Override
       public void write(long position, ByteBuffer from) throws IOException {
         health.requireUp(NAME);
@@ -77,11 +85,17 @@ public final class SimulatedLocalDisk implements LocalDisk {
         health.requireUp(NAME);
         byte[] bytes = new byte[into.remaining()];
         into.put(bytes, 0, content.read(position, bytes, 0, bytes.length));
+        if (firstRead < 0) {
+          firstRead = position;
+        } else if (firstRead == position) {
+          reread.add(content);
+        }
       }
 
       @Override
       public void close() {
         open.remove(content);
+        reread.remove(content);
       }
     };
   }

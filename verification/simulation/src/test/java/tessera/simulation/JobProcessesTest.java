@@ -323,7 +323,7 @@ class JobProcessesTest {
     keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 6 * GIB), 25);
 
     assertThat(large.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
-    assertThat(restarts(large) - before).isLessThanOrEqualTo(3);
+    assertThat(restarts(large) - before).isEqualTo(3);
     assertThat(small.state()).isEqualTo(JobState.RUNNING);
   }
 
@@ -504,7 +504,7 @@ class JobProcessesTest {
 
     assertThat(serving.state()).isEqualTo(JobState.RUNNING);
     assertThat(child(Role.EXECUTOR, "serving").heapBytes()).isEqualTo(wholeHeap);
-    assertThat(large.state()).isNotEqualTo(JobState.RUNNING);
+    assertThat(large.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
   }
 
   @Test

@@ -61,11 +61,12 @@ class LocalFilesTest {
     Submission job = submit(countingLines(20));
     await(() -> kinds(job).contains("checkpoint"));
 
-    second
-        .process()
-        .orElseThrow()
-        .children()
-        .forEach(child -> child.process().localDisk().corruptAll());
+    List<Runnable> damages =
+        second.process().orElseThrow().children().stream()
+            .flatMap(child -> child.process().localDisk().damagesToRereadFiles().stream())
+            .toList();
+    assertThat(damages).as("the files that rounds read").hasSize(1);
+    damages.getFirst().run();
 
     await(() -> job.state().stopped());
     assertThat(job.state()).isEqualTo(JobState.DONE);
