@@ -96,6 +96,17 @@ class ControllersIT {
       List<Long> workers = workersOf(cluster.client());
       Command.start(work, "cluster", "grow", "cluster").succeeds();
       assertThat(cluster.client().status().controllers()).hasSize(5);
+      String firstPage =
+          cluster.client().status().controllers().getFirst().dashboard() + "/api/overview";
+      TestCluster.kill(cluster.client().status().controllers().getLast().pid());
+      eventually()
+          .untilAsserted(
+              () ->
+                  assertThat(Browser.get(firstPage).body())
+                      .contains("\"lost_controllers\":[\"controller-4\"]"));
+      assertThat(cluster.start("status").succeeds().out())
+          .containsPattern("Not answering: .*controller-4");
+      cluster.up();
       // Until a new controller leads, with two of the first three gone.
       while (cluster.leader().id().compareTo("controller-3") < 0) {
         TestCluster.kill(cluster.leader().pid());

@@ -59,7 +59,7 @@ public final class ControllerCommand implements Action {
     ProtocolClient client =
         ProtocolClient.within(cluster, process.scheduler(), process.network(), () -> {});
     process.network().acceptHttp(new HttpApi(client, cluster.credentials()));
-    dashboard.open(client, cluster.ports().size());
+    dashboard.open(client, cluster.id());
     process.awaitEnd();
   }
 }

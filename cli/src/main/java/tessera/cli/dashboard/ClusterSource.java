@@ -10,8 +10,8 @@ import tessera.protocol.TableInfo;
 interface ClusterSource {
   Status status();
 
-  /** The names of all controllers, whether they answer or not. */
-  List<String> controllers();
+  /** Tells this cluster from any other. It needs no leader. */
+  String id();
 
   List<TableInfo> publishedTables();
 

@@ -77,8 +77,8 @@ public record Dashboard(ServerSocketChannel port, String host, Optional<String> 
   }
 
   /** Begins to answer, on daemon threads. */
-  public void open(ProtocolClient client, int controllers) {
-    serve(new LeaderSource(client, controllers));
+  public void open(ProtocolClient client, String clusterId) {
+    serve(new LeaderSource(client, clusterId));
   }
 
   /** Returns the listener's thread, whose shutdown closes the port. */

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.operate.Logs;
 import tessera.client.Client;
@@ -24,12 +23,12 @@ final class LeaderSource implements ClusterSource {
   private static final long AGE_NANOS_EACH_WORKER = Duration.ofMillis(2).toNanos();
 
   private final ProtocolClient client;
-  private final int controllers;
+  private final String id;
   private @Nullable CompletableFuture<Status> latest;
   private long askedNanos;
 
-  LeaderSource(ProtocolClient client, int controllers) {
-    this.controllers = controllers;
+  LeaderSource(ProtocolClient client, String id) {
+    this.id = id;
     this.client = client.withTimeout(PATIENCE);
   }
 
@@ -39,8 +38,8 @@ final class LeaderSource implements ClusterSource {
   }
 
   @Override
-  public List<String> controllers() {
-    return IntStream.range(0, controllers).mapToObj(id -> "controller-" + id).toList();
+  public String id() {
+    return id;
   }
 
   @Override

@@ -25,7 +25,6 @@ final class Overview {
   /** If no name is wanted, takes the newest that is running, or else the newest. */
   static Json of(ClusterSource source, String wanted) {
     Status status = source.status();
-    List<String> answering = status.controllers().stream().map(Status.ControllerInfo::id).toList();
     List<Status.Job> jobs =
         status.jobs().stream().sorted(Comparator.comparingLong(Status.Job::id).reversed()).toList();
     Stream<Status.Job> runningFirst =
@@ -38,9 +37,7 @@ final class Overview {
     Map<String, Long> tables = tableBytes(shares.stream());
     return new Json()
         .put("controllers", status.controllers().stream().map(StatusJson::controller).toList())
-        .put(
-            "lost_controllers",
-            source.controllers().stream().filter(name -> !answering.contains(name)).toList())
+        .put("lost_controllers", status.lostControllers())
         .put("chosen", chosen.map(Status.Job::name).orElse(""))
         .put("jobs", jobs.stream().map(Overview::job).toList())
         .put("published", source.publishedTables().stream().map(StatusJson::table).toList())

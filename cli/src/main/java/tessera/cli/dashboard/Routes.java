@@ -27,6 +27,7 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
   @Override
   public HttpReply answer(HttpRequest request, byte[] body) throws IOException {
     return route(request)
+        .with("Tessera-Cluster", source.id())
         .with("Cache-Control", "no-store")
         .with("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
         .with("X-Content-Type-Options", "nosniff");

@@ -24,6 +24,7 @@ public final class StatusJson {
     return new Json()
         .put("dashboard", dashboard(status))
         .put("controllers", status.controllers().stream().map(StatusJson::controller).toList())
+        .put("lost_controllers", status.lostControllers())
         .put("survives_lost_controller_disks", status.survivesLostDisks().orElse(null))
         .put("workers", status.workers().stream().map(StatusJson::worker).toList())
         .put("lost_workers", status.lostWorkers().stream().map(StatusJson::member).toList())

@@ -28,6 +28,9 @@ public final class StatusText {
       text.add("Dashboard: " + StatusJson.dashboard(status));
     }
     text.add(table("CONTROLLER,ADDRESS,PID,ROLE,", status.controllers(), StatusText::cells));
+    if (!status.lostControllers().isEmpty()) {
+      text.add("Not answering: " + String.join(", ", status.lostControllers()) + ".");
+    }
     status.survivesLostDisks().map(StatusText::durability).ifPresent(text::add);
     text.add(table(WORKER_HEADINGS, status.workers(), StatusText::cells));
     if (status.saved().stream()

@@ -161,8 +161,8 @@ class DashboardTest {
           }
 
           @Override
-          public List<String> controllers() {
-            return List.of();
+          public String id() {
+            return "";
           }
 
           @Override

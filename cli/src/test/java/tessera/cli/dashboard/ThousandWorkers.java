@@ -34,6 +34,12 @@ final class ThousandWorkers implements ClusterSource {
   private final SplittableRandom random = new SplittableRandom(1);
   private double at;
 
+  volatile String id = "ours";
+  volatile String standbysPage = "";
+  volatile boolean hasLeader = true;
+  volatile JobState state = JobState.RUNNING;
+  volatile boolean waitsForAll;
+
   ThousandWorkers() {
     add("loaded", 20, Field.of("vertices", 3_000_000_000L), Field.of("edges", 40_000_000_000L));
     for (int round = 1; round <= 30; round++) {
@@ -54,8 +60,15 @@ final class ThousandWorkers implements ClusterSource {
 
   @Override
   public Status status() {
-    Status.Waiting slow =
-        new Status.Waiting("worker-617", new Activity("in kernel spread", List.of(2470), 50), 4200);
+    if (!hasLeader) {
+      throw new IllegalArgumentException("no controller leads");
+    }
+    Activity activity = new Activity("in kernel spread", List.of(2470), 50);
+    List<Status.Waiting> slow =
+        IntStream.range(0, workers.size())
+            .filter(number -> waitsForAll || number == 617)
+            .mapToObj(number -> new Status.Waiting("worker-" + number, activity, 4200))
+            .toList();
     List<Status.EventCount> counts =
         List.of(
             new Status.EventCount(1, events.getFirst()),
@@ -63,7 +76,18 @@ final class ThousandWorkers implements ClusterSource {
     return new Status(
         List.of(
             new Status.ControllerInfo(
-                "controller-0", "a:7400", Identity.ANY_NODE, 1, List.of(), "/", "", true, "")),
+                "controller-0", "a:7400", Identity.ANY_NODE, 1, List.of(), "/", "", true, ""),
+            new Status.ControllerInfo(
+                "controller-1",
+                "b:7400",
+                Identity.ANY_NODE,
+                1,
+                List.of(),
+                "/",
+                standbysPage,
+                false,
+                "")),
+        List.of(),
         Optional.of(0),
         workers,
         List.of(new Member("worker-lost", 1, "host:1000", "", 1, 3L << 30)),
@@ -72,13 +96,13 @@ final class ThousandWorkers implements ClusterSource {
                 "nightly",
                 1,
                 "pagerank",
-                JobState.RUNNING,
+                state,
                 30,
                 0,
                 "",
                 57_200,
                 Optional.of(new Status.OpenStep("round 31, kernel spread", 36, 93, 4200)),
-                List.of(slow),
+                slow,
                 counts)),
         List.of());
   }
@@ -111,8 +135,8 @@ final class ThousandWorkers implements ClusterSource {
   }
 
   @Override
-  public List<String> controllers() {
-    return List.of("controller-0");
+  public String id() {
+    return id;
   }
 
   @Override

@@ -8,6 +8,8 @@ import java.util.Optional;
 /**
  * The cluster as its leader sees it.
  *
+ * @param controllers those that are answering
+ * @param lostControllers the names of the others
  * @param survivesLostDisks how many controllers' disks could be lost now with no record or jar
  *     lost; empty if the records are in a ZooKeeper ensemble of the user's
  * @param workers those that are answering
@@ -15,6 +17,7 @@ import java.util.Optional;
  */
 public record Status(
     List<ControllerInfo> controllers,
+    List<String> lostControllers,
     Optional<Integer> survivesLostDisks,
     List<Worker> workers,
     List<Member> lostWorkers,
@@ -72,6 +75,10 @@ public record Status(
       String dashboard,
       boolean leader,
       String problem) {
+    public static String nameOf(int number) {
+      return "controller-" + number;
+    }
+
     public ControllerInfo standingBy() {
       return new ControllerInfo(
           id, address, identity, pid, childPids, stateDirectory, dashboard, false, problem);

@@ -20,6 +20,7 @@ import tessera.core.task.Ticks;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.PortRange;
+import tessera.protocol.Status;
 import tessera.protocol.spi.Scheduler;
 import tessera.server.ensemble.EmbeddedEnsemble;
 import tessera.server.metadata.Ensemble;
@@ -49,7 +50,7 @@ public record ControllerProcess(
     Address address = cluster.portsOf(id).rpc();
     String usualHost = address.loopback() ? address.host() : Address.EVERY_INTERFACE;
     String host = listen.isEmpty() ? usualHost : listen;
-    String name = "controller-" + id;
+    String name = Status.ControllerInfo.nameOf(id);
     cluster.credentials().requireNode();
     StateDirectory state = StateDirectory.lock(directory);
     state.claim(cluster.id(), "controller", name, name);

@@ -38,7 +38,8 @@ final class EventRecorder implements Observer {
   private final Set<Set<Machine>> allowed = new HashSet<>();
   private final Set<Set<Machine>> forbiddenAttempts = new HashSet<>();
   private Status latest =
-      new Status(List.of(), Optional.empty(), List.of(), List.of(), List.of(), List.of());
+      new Status(
+          List.of(), List.of(), Optional.empty(), List.of(), List.of(), List.of(), List.of());
 
   private EventRecorder(Cluster cluster) {
     this.cluster = cluster;

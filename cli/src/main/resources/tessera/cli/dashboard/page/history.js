@@ -47,5 +47,5 @@ export function roundsOf(events) {
 export function awaited(job, events, workers) {
   const late = (job?.waiting ?? []).filter(each => each.seconds > Math.max(1, 1.5 * typical(events, 'seconds')));
   const members = workers.filter(worker => worker.partitions > 0).length;
-  return late.length > members / 2 && job.step?.place.startsWith('loading') ? [] : late;
+  return late.length > members / 2 && members > 1 ? [] : late;
 }

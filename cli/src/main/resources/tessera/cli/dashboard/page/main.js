@@ -13,12 +13,21 @@ const PAUSE_MILLIS = 1000;
 const MOST_EVENTS = 20000;
 const ROUTINE = new Set(['round', 'pass', 'checkpoint', 'note', 'stall']);
 
+let cluster;
 let overview;
 let history = { events: [] };
 let wake = () => {};
 
+/** The page's own controller has not answered, so another one may. */
+const gone = message => Object.assign(new Error(message), { controllerGone: true });
+
 async function ask(path, parameters) {
-  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(10000) });
+  const response = await fetch(`${path}?${new URLSearchParams(parameters)}`, { signal: AbortSignal.timeout(10000) })
+    .catch(() => Promise.reject(gone('its controller does not answer')));
+  // Any process may take the port of a controller that has died.
+  const answering = response.headers.get('Tessera-Cluster');
+  cluster ??= answering;
+  if (answering !== cluster) throw gone('something other than this cluster answers at its address');
   if (!response.ok) throw new Error(await response.text());
   return response.json();
 }

@@ -23,13 +23,13 @@ export function showNavigation({ jobs, chosen, controllers, lost_controllers: lo
     row('Heap', html('b', {}, bytes(sum(workers.map(worker => worker.heap_bytes))))));
 }
 
-/** Says why the page is out of date, with the way to the other controllers' pages; or which controllers are missing. */
+/** Says why the page is out of date, with the way to the other controllers' pages if its own is gone; or which controllers are missing. */
 export function showTrouble(overview, error) {
   const lost = overview?.lost_controllers ?? [];
-  const others = (overview?.controllers ?? []).filter(each => each.dashboard && each.dashboard !== location.origin);
+  const others = (error?.controllerGone && overview?.controllers || []).filter(each => each.dashboard && each.dashboard !== location.origin);
   byId('trouble').hidden = !error && lost.length === 0;
   show('trouble', error
-    ? [`This page is out of date, and keeps trying: ${error.message}. `, others.length > 0 && 'Other controllers show the same:',
+    ? [`This page is out of date, and keeps trying: ${error.message}. `, others.length > 0 && 'These controllers were answering until then:',
       others.map(each => html('a', { href: `${each.dashboard}/${location.hash}` }, each.id))]
     : `${lost.join(', ')} ${lost.length > 1 ? 'are' : 'is'} not answering. The cluster survives fewer faults until all controllers are back.`);
 }
@@ -101,7 +101,7 @@ export function showBarrier(job, { failure }, waiting) {
   const failedOn = job.state === 'failed' && job.latest.failed?.worker;
   const calm = {
     running: 'Nothing is holding up the barrier.',
-    recovering: 'Recovering from the last checkpoint.',
+    recovering: job.saved_round > 0 ? 'Recovering from the last checkpoint.' : 'Recovering. There is no checkpoint yet.',
     waiting: 'Waiting to start.',
     done: 'Finished.',
     cancelled: 'Cancelled.',

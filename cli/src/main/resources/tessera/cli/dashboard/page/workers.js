@@ -4,6 +4,7 @@ import { byId, bytes, html, median, seconds, show } from './dom.js';
 
 const HEIGHT = 196;
 const MOST_NAMED = 20;
+const UNUSED = 'no part in this job';
 const MEASURES = { compute: seconds, exchange: seconds, received: bytes, memory: bytes };
 const RAMP = [[236, 242, 251], [146, 183, 232], [59, 111, 212], [60, 42, 140], [34, 10, 60]];
 const inOrder = new Intl.Collator('en', { numeric: true }).compare;
@@ -32,7 +33,7 @@ function tooltip(worker) {
     `${worker.id} at ${worker.address} ${worker.rack}`,
     `${worker.partitions} partitions`,
     remark(worker),
-    worker.activity,
+    worker.activity ?? UNUSED,
     ...figures.map(([name, format]) => `${name} ${format(worker[name])}`)].filter(Boolean).join('\n');
 }
 
@@ -40,7 +41,7 @@ function cell(worker, top, named, late) {
   const value = worker.excluded ? undefined : worker[measure];
   const style = value === undefined ? {} : { background: shade(value / top), color: value / top > 0.42 ? '#fff' : '#1c2330' };
   const marks = [worker.excluded && 'excluded', worker.lost && 'lost', worker.slow && 'slow', late.has(worker.id) && 'awaited'].filter(Boolean).join(' ');
-  const figure = value !== undefined ? MEASURES[measure](value) : remark(worker) || 'idle';
+  const figure = value !== undefined ? MEASURES[measure](value) : remark(worker) || UNUSED;
   return html('div', { class: marks, style, title: tooltip(worker) }, named && [worker.id, html('b', {}, figure)]);
 }
 

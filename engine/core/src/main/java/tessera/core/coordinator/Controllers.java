@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.spi.MetadataStore.Copies;
 import tessera.core.task.Ticks;
@@ -206,6 +207,15 @@ final class Controllers {
         settings.dashboard(),
         leading,
         ownProblem());
+  }
+
+  /** The names of the controllers that are not listed. Each is named after its place. */
+  List<String> lost() {
+    List<String> answering = asLeaderSees().stream().map(Status.ControllerInfo::id).toList();
+    return IntStream.range(0, addresses.size())
+        .mapToObj(Status.ControllerInfo::nameOf)
+        .filter(name -> !answering.contains(name))
+        .toList();
   }
 
   /** All controllers in name order, as the leader reports them: every other one is a standby. */

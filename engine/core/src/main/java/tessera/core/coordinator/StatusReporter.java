@@ -26,6 +26,7 @@ record StatusReporter(
   Status status() {
     return new Status(
         controllers.asLeaderSees(),
+        controllers.lost(),
         jars.survivableDiskLosses(),
         failureDetector.heartbeats().stream().map(this::statusOf).toList(),
         failureDetector.lostWorkers(),
