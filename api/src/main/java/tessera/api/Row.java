@@ -10,6 +10,11 @@ import java.util.stream.IntStream;
  * <p>As in its line, each element of a {@linkplain Column#asList list} counts as a column.
  */
 public interface Row {
+  /**
+   * The size limit of a row. A number takes 8 bytes, and a text its UTF-8 and one to three more.
+   */
+  int MAX_BYTES = 4 << 20;
+
   /** The type of a column, which follows from the method of {@link Output.Lines} that wrote it. */
   enum Type {
     INT64,

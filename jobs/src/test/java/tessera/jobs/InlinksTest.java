@@ -8,12 +8,14 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
+import tessera.api.Output;
 import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.jobs.inlinks.Inlinks;
@@ -28,6 +30,54 @@ class InlinksTest {
 
   private JobResult run(String options) {
     return tester.run(Inlinks::new, ("--input " + options).split(" "));
+  }
+
+  @Test
+  void publishedRowMayListTensOfThousandsOfUrls() {
+    int sources = 30_000;
+    String site = "https://a.example/" + "p".repeat(80);
+    tester
+        .crashRuns(0)
+        .file(
+            "web",
+            IntStream.range(0, sources)
+                .mapToObj(page -> site + page + " hub\n")
+                .collect(joining()));
+    tester.published("inlinks", Inlinks::new, "--input=web", "--ids=text", "--top=" + sources);
+    Job reader =
+        (tables, _) -> {
+          PublishedInput inlinks =
+              PublishedInput.declare(tables, "inlinks", "inlinks", PublishedInput.Mode.OPTIONAL);
+          Output output = tables.output();
+          var read =
+              tables.kernel(
+                  "read",
+                  partition -> {
+                    if (partition.index() == 0) {
+                      partition
+                          .of(inlinks)
+                          .getAll(List.of("hub", "hub"))
+                          .forEach(
+                              row ->
+                                  partition.of(output).add(row.orElseThrow().size() - 1).endLine());
+                    }
+                  });
+          return controller -> controller.round(read);
+        };
+
+    assertThat(tester.run(() -> reader).lines()).containsExactly("30000", "30000");
+  }
+
+  @Test
+  void topThatNoPublishedRowCouldHoldIsRefusedBeforeTheLoad() {
+    assertThatThrownBy(() -> run("missing --ids text --top 50000 --publish inlinks"))
+        .hasMessageContaining("--top: a published row");
+  }
+
+  @Test
+  void theTwoZerosAreEqualScores() {
+    tester.crashRuns(0).file("scores", "1 -0.0\n2 0.0\n3 -0.0\n");
+    assertThat(run("links --order-by-file scores").lines()).contains("4 1 2 3");
   }
 
   @ParameterizedTest

@@ -235,8 +235,11 @@ public sealed interface Request {
       implements OfTables {
     public static final int MOST_KEYS = 1 << 14;
 
-    /** The leader refuses a lookup of more {@link #bytes}. */
-    public static final int MOST_BYTES = 2 << 20;
+    /** A lookup of more {@link #bytes} takes no further key. */
+    public static final int FULL_BYTES = 1 << 20;
+
+    /** The leader refuses a lookup of more. A full one's last key and row fit. */
+    public static final int MOST_BYTES = 2 * FULL_BYTES + Row.MAX_BYTES;
 
     public long bytes() {
       return keys.length + Math.max(0, Math.min(replyBytes, MOST_BYTES + 1));

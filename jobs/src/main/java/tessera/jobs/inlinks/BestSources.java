@@ -58,7 +58,8 @@ final class BestSources {
   /** The scores are in the order of the page's edges. */
   void add(Graph.Vertex page, double[] scores) {
     edge = 0;
-    page.forEachEdge((source, _) -> offer(source, scores[edge++]));
+    // Adding 0 makes -0.0 tie with 0.0.
+    page.forEachEdge((source, _) -> offer(source, scores[edge++] + 0.0));
     long[] line = new long[1 + best.size()];
     line[0] = page.id();
     for (int at = 1; at < line.length; at++) {

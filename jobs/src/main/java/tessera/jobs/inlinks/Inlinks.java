@@ -10,6 +10,7 @@ import tessera.api.Kernel;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
+import tessera.api.Row;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -22,6 +23,9 @@ import tessera.graph.Neighbours;
 public final class Inlinks implements Job {
   /** For the scores of a partition's pages, and of one page's sources. */
   private static final Graph.Reservation MEMORY = new Graph.Reservation(8, 0, 8);
+
+  /** Well above the mean length of a crawl's URLs, and of its anchor texts. */
+  private static final int TEXT_BYTES = 128;
 
   @Override
   public Program declare(Tables tables, Options options) {
@@ -49,6 +53,9 @@ public final class Inlinks implements Job {
     Optional<Anchors> anchors =
         anchor.map(column -> new Anchors(tables, graph, column, scores.table));
     boolean textIds = input.ids() == GraphInput.Ids.TEXT;
+    if (options.optionalText("--publish").isPresent()) {
+      requireRoomInRow(top, textIds, anchor.isPresent());
+    }
     Kernel<Codec.Nothing> write =
         tables.kernel(
             "write",
@@ -68,5 +75,19 @@ public final class Inlinks implements Job {
       anchors.ifPresent(all -> controller.pass(all.send));
       controller.pass(write);
     };
+  }
+
+  /** Otherwise one hub would fail the job after its whole load. */
+  private static void requireRoomInRow(int top, boolean textIds, boolean anchors) {
+    int most =
+        Row.MAX_BYTES
+            / ((textIds ? TEXT_BYTES : Long.BYTES) + (anchors ? TEXT_BYTES : 0))
+            / 1000
+            * 1000;
+    if (top > most) {
+      throw new BadInputException(
+          "--top: a published row has room for %d such sources; lower --top, or write an --output without --publish"
+              .formatted(most));
+    }
   }
 }

@@ -7,11 +7,13 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Column;
+import tessera.api.Row;
 import tessera.api.Row.Type;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
 import tessera.internal.ByteSink;
 import tessera.protocol.Failure;
+import tessera.protocol.rows.ByteInput;
 import tessera.protocol.rows.EncodedRow;
 import tessera.protocol.rows.TypedLines;
 
@@ -89,10 +91,14 @@ public final class RowEncoder extends TypedLines {
     int start = chunk.length();
     chunk.writeWithLength(key.array(), 0, key.length());
     chunk.writeWithLength(value.array(), 0, value.length());
-    if (chunk.length() - start > EncodedRow.MAX_BYTES) {
+    if (chunk.length() - start > Row.MAX_BYTES) {
       throw refuse(
-          "a line takes %d bytes, and a row at most %d"
-              .formatted(chunk.length() - start, EncodedRow.MAX_BYTES));
+          "the line of %.200s takes %d bytes, and a row at most %d"
+              .formatted(
+                  new EncodedRow(columns, new ByteInput(chunk.array(), start, chunk.length()))
+                      .getText(0),
+                  chunk.length() - start,
+                  Row.MAX_BYTES));
     }
     if (key.length() > EncodedRow.MAX_KEY_BYTES) {
       throw refuse(

@@ -22,9 +22,6 @@ import tessera.protocol.encoding.Decimal;
  * of the value.
  */
 public final class EncodedRow implements Row {
-  /** The size limit of a row. With a key, it is under half of what a lookup may take. */
-  public static final int MAX_BYTES = 960 << 10;
-
   /** The size limit of a key, of which a lookup holds many. */
   public static final int MAX_KEY_BYTES = 60 << 10;
 

@@ -93,7 +93,7 @@ public final class KeyList {
 
   private boolean isFull() {
     return count == Request.Lookup.MOST_KEYS
-        || encoded.length() + replyBytes(table, count) > Request.Lookup.MOST_BYTES / 2;
+        || encoded.length() + replyBytes(table, count) > Request.Lookup.FULL_BYTES;
   }
 
   /** Returns whether the table can have the key. */
