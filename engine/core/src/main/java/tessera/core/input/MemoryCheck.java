@@ -34,6 +34,9 @@ public final class MemoryCheck {
   /** The largest share is about this much above the mean, even when memory is short. */
   public static final double IMBALANCE = 1.1;
 
+  /** Beside a vertex that takes more of the room, the rest would need too many workers. */
+  private static final double MAX_HUB_ROOM = 0.5;
+
   private MemoryCheck() {}
 
   /** About what dense tables and their input need for so many keys, before those are loaded. */
@@ -67,11 +70,36 @@ public final class MemoryCheck {
    * figure does not fit, and the advice is for the highest.
    */
   public static void require(Placement placement, int worker, long neededBytes, double error) {
+    require(placement, worker, neededBytes, error, 0);
+  }
+
+  /**
+   * Throws unless the worker has room for so many bytes, of which one vertex takes {@code
+   * hubBytes}.
+   */
+  public static void requireWithHub(
+      Placement placement, int worker, long neededBytes, long hubBytes) {
+    long heapBytes = placement.machines().get(worker).heapBytes();
+    if (neededBytes > room(heapBytes, placement.workers())
+        && hubBytes > MAX_HUB_ROOM * room(heapBytes, 2)) {
+      throw new Failure.TooLarge(
+          String.format(
+              Locale.ROOT,
+              "the job's tables do not fit in memory: the edges of one vertex take %,d MiB on %s, which more workers would not divide; give the job a heap of %,d MiB, or remove some of those edges",
+              Math.ceilDiv(hubBytes, 1 << 20),
+              placement.machines().get(worker).host(),
+              Math.ceilDiv(heapFor(IMBALANCE * neededBytes, placement.workers()), 1 << 20)));
+    }
+    require(placement, worker, neededBytes, 0, hubBytes);
+  }
+
+  private static void require(
+      Placement placement, int worker, long neededBytes, double error, long hubBytes) {
     Placement.Machine machine = placement.machines().get(worker);
     double room = room(machine.heapBytes(), placement.workers());
     if ((1 - error) * neededBytes > room) {
-      double allBytes = IMBALANCE * (1 + error) * neededBytes * placement.workers();
-      long workers = (long) Math.ceil(allBytes / room(machine.heapBytes(), 2));
+      double allBytes = IMBALANCE * (1 + error) * (neededBytes - hubBytes) * placement.workers();
+      long workers = (long) Math.ceil(allBytes / (room(machine.heapBytes(), 2) - hubBytes));
       throw new Failure.TooLarge(
           String.format(
               Locale.ROOT,

@@ -14,4 +14,9 @@ public interface KeyRanges {
   default long requiredBytes(int partition) {
     return 0;
   }
+
+  /** How much of {@link #requiredBytes} is for a single key, and so no smaller on more workers. */
+  default long undividedBytes(int partition) {
+    return 0;
+  }
 }

@@ -122,7 +122,12 @@ public final class LocalGraph {
     return partition.bytes()
         + (DEFERRED_BYTES_PER_VERTEX + reservation.bytesPerVertex()) * partition.vertices().count()
         + reservation.bytesPerEdge() * partition.edges()
-        + reservation.bytesPerEdgeOfHub() * partition.vertices().greatestDegree();
+        + hubBytes(partition);
+  }
+
+  /** What the job reserves for a partition's vertex with the most edges. */
+  public long hubBytes(EdgePartition partition) {
+    return reservation.bytesPerEdgeOfHub() * partition.vertices().greatestDegree();
   }
 
   /** A file that is deleted by the end of the round, or else at the start of the next epoch. */

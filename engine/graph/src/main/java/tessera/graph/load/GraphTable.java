@@ -328,6 +328,11 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   @Override
+  public long undividedBytes(int partition) {
+    return local().hubBytes(local().partition(partition));
+  }
+
+  @Override
   public int partitionOf(long id) {
     return local().ranges().partitionOf(id);
   }

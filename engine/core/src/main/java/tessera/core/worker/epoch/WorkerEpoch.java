@@ -565,7 +565,7 @@ public final class WorkerEpoch {
         // again.
         environment.scheduler().releaseMemory();
       }
-      MemoryCheck.require(placement, context.self(), denseBytes(held));
+      requireMemory(held);
       Declarations job = held.job();
       published = job.published().map(_ -> new RowCollector(context, environment.disk()));
       var parts =
@@ -578,22 +578,24 @@ public final class WorkerEpoch {
 
     private Step attach(int input, boolean fresh) throws IOException {
       loading = null;
-      MemoryCheck.require(placement, context.self(), denseBytes(Objects.requireNonNull(cached)));
+      requireMemory(Objects.requireNonNull(cached));
       runner = runner().attach(input, fresh);
       return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
     }
 
-    private long denseBytes(CachedInputs held) {
+    private void requireMemory(CachedInputs held) {
       long bytes = 0;
+      long undividedBytes = 0;
       for (Input<?> input : held.job().allInputs()) {
         long bytesPerKey = held.job().denseBytesPerKey(input);
         for (KeyRanges keys : held.inputs().get(input.index()).keys().stream().toList()) {
           for (int partition : placement.partitionsOf(context.self())) {
             bytes += bytesPerKey * keys.keysOf(partition).count() + keys.requiredBytes(partition);
+            undividedBytes = Math.max(undividedBytes, keys.undividedBytes(partition));
           }
         }
       }
-      return bytes;
+      MemoryCheck.requireWithHub(placement, context.self(), bytes, undividedBytes);
     }
 
     private List<KernelInput> inputs() {
