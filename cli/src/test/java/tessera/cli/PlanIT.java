@@ -48,6 +48,17 @@ class PlanIT {
     assertThat(plan.get("advised_workers").asInt()).isBetween(35, 50);
   }
 
+  @Test
+  void leidenIsGivenRoomForItsCoarseGraphs() throws Exception {
+    JsonNode plan =
+        Results.json(
+            Command.start(work, "plan", "leiden", "--input", "generated:web?links=1M", "--json")
+                .succeeds()
+                .out());
+    assertThat(plan.get("table_bytes").asLong()).isGreaterThan(400 * plan.get("pages").asLong());
+    assertThat(plan.get("replicated_bytes").asLong()).isEqualTo(100_000_000);
+  }
+
   private static JsonNode plan(String input) throws Exception {
     return Results.json(
         Command.start(work, "plan", "pagerank", "--input", input, "--json").succeeds().out());

@@ -110,6 +110,22 @@ class LeidenTest {
   }
 
   @Test
+  void hubsThatNeverMoveGatherTheirNeighbours(JobTester tester) {
+    String stars = "1 2\n1 3\n4 5\n4 6\n".repeat(70_000) + "1 4\n";
+    JobResult result = tester.crashRuns(0).file("links", stars).run(Leiden::new, "--input=links");
+
+    assertThat(result.lines()).containsExactly("1 1", "2 1", "3 1", "4 4", "5 4", "6 4");
+  }
+
+  @Test
+  void hubsWhoseOnlyNeighboursAreHubsStillJoin(JobTester tester) {
+    String pairs = "1 2\n3 4\n".repeat(140_000) + "2 3\n";
+    JobResult result = tester.crashRuns(0).file("links", pairs).run(Leiden::new, "--input=links");
+
+    assertThat(result.lines()).containsExactly("1 1", "2 1", "3 3", "4 3");
+  }
+
+  @Test
   void weightsOfAnyMagnitudeDecideAndThoseOfZeroJoinNothing(JobTester tester) {
     for (String unit : List.of("e-320", "e-300", "", "e300")) {
       String square = "1 2 9U\n2 3 1U\n3 4 9U\n4 1 1U\n5 1 0\n6 6 1U\n".replace("U", unit);

@@ -31,6 +31,7 @@ record Forecast(
     long tableBytes,
     long diskBytes,
     Reserved reserved,
+    long undividedBytes,
     List<String> uncounted) {
   /** Less leaves too little for buffers, however small the tables are. */
   static final long MIN_HEAP_BYTES = 128 << 20;
@@ -40,6 +41,7 @@ record Forecast(
     Map<String, Long> counts = new LinkedHashMap<>();
     long tableBytes = 0;
     long diskBytes = 0;
+    long undividedBytes = 0;
     for (Input<?> input : job.allInputs()) {
       for (InputProvider provider : InputProvider.installed()) {
         Optional<InputEstimate> estimate = provider.estimate(input, files);
@@ -47,6 +49,7 @@ record Forecast(
           estimate.get().counts().forEach(counts::putIfAbsent);
           tableBytes += MemoryCheck.bytesFor(estimate.get().keys(), job.denseBytesPerKey(input));
           tableBytes += estimate.get().reservedBytes();
+          undividedBytes += estimate.get().undividedBytes();
           diskBytes += estimate.get().diskBytes();
         }
       }
@@ -58,7 +61,17 @@ record Forecast(
             ? List.of()
             : job.allTables().stream().filter(table -> !isDense(table)).map(Table::name).toList();
     return new Forecast(
-        counts, tableBytes + reserved.partitioned(), diskBytes, reserved, uncounted);
+        counts,
+        tableBytes + reserved.partitioned(),
+        diskBytes,
+        reserved,
+        undividedBytes,
+        uncounted);
+  }
+
+  /** What every worker needs room for, however many there are. */
+  long onEachWorker() {
+    return reserved.onEachWorker() + undividedBytes;
   }
 
   /** The heap with which each of so many workers gets through a run in which none is lost. */
@@ -66,22 +79,22 @@ record Forecast(
     return Math.max(
         MIN_HEAP_BYTES,
         MemoryCheck.heapFor(
-            reserved.onEachWorker() + MemoryCheck.IMBALANCE * tableBytes / workers, workers));
+            onEachWorker() + MemoryCheck.IMBALANCE * tableBytes / workers, workers));
   }
 
   int fewestWorkers(long heapBytes) {
     double bytes = MemoryCheck.IMBALANCE * tableBytes;
-    if (bytes + reserved.onEachWorker() <= MemoryCheck.room(heapBytes, 1)) {
+    if (bytes + onEachWorker() <= MemoryCheck.room(heapBytes, 1)) {
       return 1;
     }
-    double room = MemoryCheck.room(heapBytes, 2) - reserved.onEachWorker();
+    double room = MemoryCheck.room(heapBytes, 2) - onEachWorker();
     if (room <= 0) {
       throw new BadInputException(
           "%s do not fit in a heap of %s on any number of workers: each needs more than %s. Raise --heap"
               .formatted(
-                  reserved.purpose(),
+                  undividedBytes > 0 ? "the graphs that one worker gathers" : reserved.purpose(),
                   Numbers.bytes(heapBytes),
-                  Numbers.bytes(MemoryCheck.heapFor((double) reserved.onEachWorker(), 2))));
+                  Numbers.bytes(MemoryCheck.heapFor((double) onEachWorker(), 2))));
     }
     return (int) Math.ceil(bytes / room);
   }

@@ -15,7 +15,7 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
     return plan.put("workers", workers)
         .put("uncounted", forecast.uncounted())
         .put("table_bytes", forecast.tableBytes())
-        .put("replicated_bytes", forecast.reserved().onEachWorker())
+        .put("replicated_bytes", forecast.onEachWorker())
         .put("disk_bytes", forecast.diskBytes())
         .put("needed_heap_bytes", forecast.heapBytes(workers))
         .put("heap_bytes", heapBytes)
@@ -31,8 +31,8 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
     }
     StringJoiner text = new StringJoiner("\n").add(counts.toString());
     text.add(row("Tables in memory", forecast.tableBytes()));
-    if (forecast.reserved().onEachWorker() > 0) {
-      text.add(row("And on every worker", forecast.reserved().onEachWorker()));
+    if (forecast.onEachWorker() > 0) {
+      text.add(row("And on every worker", forecast.onEachWorker()));
     }
     text.add(row("Input on local disks", forecast.diskBytes()));
     text.add("For each worker, with --workers " + workers + ":");

@@ -45,9 +45,25 @@ public record Graph(
    * heap free, and a job that cannot have it is refused before its first round.
    *
    * @param bytesPerEdgeOfHub for each edge of the partition's vertex with the most
+   * @param later what only {@code tessera plan} adds
    */
-  public record Reservation(long bytesPerVertex, long bytesPerEdge, long bytesPerEdgeOfHub) {
+  public record Reservation(
+      long bytesPerVertex, long bytesPerEdge, long bytesPerEdgeOfHub, Later later) {
     public static final Reservation NONE = new Reservation(0, 0, 0);
+
+    /**
+     * The most that a job takes for the graphs that it builds from this one. A run checks each of
+     * those when it is built, by its true size.
+     *
+     * @param bytesPerVertex of this graph
+     * @param bytesOnOneWorker what more workers do not divide
+     */
+    public record Later(long bytesPerVertex, long bytesOnOneWorker) {}
+
+    /** For a job that builds no graph from this one. */
+    public Reservation(long bytesPerVertex, long bytesPerEdge, long bytesPerEdgeOfHub) {
+      this(bytesPerVertex, bytesPerEdge, bytesPerEdgeOfHub, new Later(0, 0));
+    }
   }
 
   /** Adds a graph to a job's tables. */

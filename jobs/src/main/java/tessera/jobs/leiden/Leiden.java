@@ -22,14 +22,14 @@ public final class Leiden implements Job {
     Output output = tables.output(List.of(Column.id("id"), Column.id("community")));
     GraphInput input = GraphInput.from(options, GraphInput.Use.FOLLOW).writtenTo(output).bothWays();
     options.describe("--weighted", "Edges count in proportion to their weights.");
+    Communities.Settings settings = Communities.Settings.from(options);
     Graph links =
         Graph.declare(
             tables,
             "links",
             options.flag("--weighted") ? input.withWeights() : input,
-            Communities.MEMORY);
-    Communities communities =
-        Communities.declare(tables, links, Communities.Settings.from(options));
+            settings.memory());
+    Communities communities = Communities.declare(tables, links, settings);
     Kernel<Codec.Nothing> write =
         tables.kernel(
             "write",

@@ -72,7 +72,9 @@ public final class GraphEstimate {
         counts,
         edges * (edgeBytes + weightBytes) + size.lines * nameBytes,
         size.vertices,
-        size.vertices * vertexBytes + edges * reserved.bytesPerEdge());
+        size.vertices * (vertexBytes + reserved.later().bytesPerVertex())
+            + edges * reserved.bytesPerEdge(),
+        reserved.later().bytesOnOneWorker());
   }
 
   /** If edges come in no order the sample is a fair one, and its distinct ids are extrapolated. */

@@ -1,7 +1,10 @@
 package tessera.graph.leiden;
 
+import java.util.Arrays;
+import java.util.function.UnaryOperator;
 import tessera.graph.BuiltGraph;
 import tessera.graph.EdgeBatch;
+import tessera.graph.Graph;
 
 /**
  * Adds the edges between groups to the next level. A small direct-mapped cache sums most repeats
@@ -9,6 +12,7 @@ import tessera.graph.EdgeBatch;
  */
 final class CoarseEdges {
   private static final int CACHE_BITS = 14;
+  private static final int HUB_EDGES_AT_ONCE = 1 << 16;
 
   private final BuiltGraph.Builder builder;
 
@@ -19,11 +23,49 @@ final class CoarseEdges {
     this.builder = builder;
   }
 
-  /** Each edge is seen from both its ends, and the builder adds it both ways. */
   void addRow(Objective objective, EdgeBatch batch, int row, long group, long[] ofTargets) {
+    addEdges(objective, group, batch.weights(), ofTargets, batch.start(row), batch.start(row + 1));
+  }
+
+  /** Adds the edges of the vertex at an index, a bounded number at a time. */
+  void addHub(
+      Objective objective,
+      Graph.View graph,
+      int index,
+      long group,
+      UnaryOperator<long[]> groupsOf) {
+    long[] targets = new long[HUB_EDGES_AT_ONCE];
+    double[] weights = new double[targets.length];
+    int[] held = {0};
+    Runnable addHeld =
+        () -> {
+          addEdges(
+              objective,
+              group,
+              weights,
+              groupsOf.apply(Arrays.copyOf(targets, held[0])),
+              0,
+              held[0]);
+          held[0] = 0;
+        };
+    graph.forEachEdge(
+        graph.idAt(index),
+        (target, weight) -> {
+          targets[held[0]] = target;
+          weights[held[0]++] = weight;
+          if (held[0] == targets.length) {
+            addHeld.run();
+          }
+        });
+    addHeld.run();
+  }
+
+  /** Each edge is seen from both its ends, and the builder adds it both ways. */
+  private void addEdges(
+      Objective objective, long group, double[] weights, long[] ofTargets, int from, int to) {
     long inside = 0;
-    for (int edge = batch.start(row); edge < batch.start(row + 1); edge++) {
-      long units = (long) objective.unitsOf(batch.weights()[edge]);
+    for (int edge = from; edge < to; edge++) {
+      long units = (long) objective.unitsOf(weights[edge]);
       inside += ofTargets[edge] == group ? units : 0;
       if (ofTargets[edge] > group) {
         add(group, ofTargets[edge], 2 * units);

@@ -29,8 +29,16 @@ import tessera.graph.Graph;
  * numbers, so the result does not depend on the partitions.
  */
 public final class Communities {
-  /** What to declare the graph with. */
-  public static final Graph.Reservation MEMORY = new Graph.Reservation(32, 0, 128);
+  /** What to declare the graph with, for the default settings. */
+  public static final Graph.Reservation MEMORY = Settings.DEFAULT.memory();
+
+  /** What kernels derive for a vertex of any level. */
+  private static final int DERIVED_VERTEX_BYTES = 32;
+
+  /** A coarse vertex also has the five tables of its {@link Level}, and its place in the graph. */
+  private static final int COARSE_VERTEX_BYTES = DERIVED_VERTEX_BYTES + 5 * 32 + 14;
+
+  private static final long SEQUENTIAL_EDGE_BYTES = 50;
 
   /** Vertices stop moving when a sweep adds less than this to the modularity. */
   private static final double MIN_SWEEP_GAIN = 1e-4;
@@ -63,6 +71,13 @@ public final class Communities {
       if (!(resolution >= 0 && Double.isFinite(resolution)) || iterations < 1) {
         throw new IllegalArgumentException("Leiden needs a resolution from 0, and an iteration");
       }
+    }
+
+    /** What to declare the graph with. */
+    public Graph.Reservation memory() {
+      var later =
+          new Graph.Reservation.Later(COARSE_VERTEX_BYTES, SEQUENTIAL_EDGE_BYTES * sequentialEdges);
+      return new Graph.Reservation(DERIVED_VERTEX_BYTES, 0, 0, later);
     }
 
     /** Reads {@code --resolution}, {@code --iterations} and {@code --seed}. */
@@ -162,6 +177,7 @@ public final class Communities {
   private Optional<Result> iterate(Controller controller, double scale, int iteration) {
     controller.pass(first.start, scale);
     long volume = Math.max(1, controller.get(hierarchy.volume()));
+    boolean hasHubs = controller.get(hierarchy.vertices()) > 0;
     Result result = new Result(0, 0);
     long salt = Partitioner.mix(settings.seed) + iteration;
     for (Level level = first; ; level = later) {
@@ -175,7 +191,9 @@ public final class Communities {
       if (level.isFirst() && iteration > 0 && gain < MIN_ITERATION_GAIN) {
         return Optional.empty();
       }
-      boolean isLast = !join(controller, level, objective, ~salt);
+      // A hub may have few distinct neighbours, and so move in the next level, which merges
+      // repeats.
+      boolean isLast = !join(controller, level, objective, ~salt) && !(level.isFirst() && hasHubs);
       controller.pass(level.retire, new Level.Retiring(objective, isLast));
       double modularity =
           objective.modularity(

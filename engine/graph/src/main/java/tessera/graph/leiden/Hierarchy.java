@@ -20,7 +20,8 @@ import tessera.graph.GraphInput;
  * @param tops for each original vertex, the vertex that holds it in the latest level, less its own
  *     id
  * @param starts to each vertex of the next level, its community and its volume
- * @param vertices how many vertices a round moved, joined or retired
+ * @param vertices how many vertices a round moved, joined or retired; after the first start, how
+ *     many hubs have neighbours
  * @param blocked how many stayed alone beside a neighbour that had the same turn
  * @param volume a sum of weights
  * @param gain a part of the modularity

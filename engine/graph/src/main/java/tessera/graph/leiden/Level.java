@@ -24,6 +24,12 @@ final class Level {
    */
   record Retiring(Objective objective, boolean all) {}
 
+  /**
+   * A vertex with more edges is a hub. It never chooses a label, for which it would hold all its
+   * neighbours' labels in memory. They choose its label instead.
+   */
+  private static final int MAX_MOVING_DEGREE = 1 << 17;
+
   /** Takes the scale of the weights. */
   final Kernel<Double> start;
 
@@ -81,6 +87,8 @@ final class Level {
         place(partition, own.idAt(index), all[index], tops[index]);
       }
       partition.update(hierarchy.volume(), Arrays.stream(all).sum());
+      partition.update(
+          hierarchy.vertices(), linkedHubs(own, volumesOf(partition, scale).isolated).length);
 
     } else {
       Mailbox.Reader starts = partition.of(hierarchy.starts()).read();
@@ -206,7 +214,8 @@ final class Level {
       Partition partition, Objective objective, int[] indexes, Consumer<Rows> visitor) {
     Graph.View own = partition.of(graph);
     long[] all = volumesOf(partition, objective.scale()).all;
-    for (var batch = new EdgeBatch(own, indexes); batch.next(); ) {
+    int[] moving = Arrays.stream(indexes).filter(index -> !isHub(own, index)).toArray();
+    for (var batch = new EdgeBatch(own, moving); batch.next(); ) {
       visitor.accept(new Rows(own, batch, all, objective));
     }
   }
@@ -255,7 +264,8 @@ final class Level {
     hierarchy.climb(partition, groups.offsets());
 
     CoarseEdges edges = new CoarseEdges(hierarchy.coarse().builder(partition));
-    for (var batch = new EdgeBatch(own, select(own, index -> !isolated.get(index)));
+    for (var batch =
+            new EdgeBatch(own, select(own, index -> !isolated.get(index) && !isHub(own, index)));
         batch.next(); ) {
       long[] ofTargets = groups.fetch(partition, batch.targets()).await();
       for (int row = 0; row < batch.rows(); row++) {
@@ -263,7 +273,23 @@ final class Level {
         edges.addRow(objective, batch, row, id + offsets[batch.index(row)], ofTargets);
       }
     }
+    for (int hub : linkedHubs(own, isolated)) {
+      edges.addHub(
+          objective,
+          own,
+          hub,
+          own.idAt(hub) + offsets[hub],
+          targets -> groups.fetch(partition, targets).await());
+    }
     edges.flush();
+  }
+
+  private static int[] linkedHubs(Graph.View own, BitSet isolated) {
+    return select(own, index -> isHub(own, index) && !isolated.get(index));
+  }
+
+  private static boolean isHub(Graph.View own, int index) {
+    return own.outDegreeAt(index) > MAX_MOVING_DEGREE;
   }
 
   /** Offers a number as the new name of a set of vertices. Of several puts, the greatest wins. */

@@ -83,15 +83,17 @@ final class SmallGraph {
     Arrays.stream(labels).forEach(used::set);
     BitSet due = new BitSet();
     due.set(0, rows);
+    int unused = 0;
     for (int sweep = 0; sweep < MAX_SWEEPS; sweep++) {
       for (int vertex = due.nextSetBit(0); vertex >= 0; vertex = due.nextSetBit(vertex + 1)) {
         sumEdges(vertex, labels, labels, -1);
         int own = labels[vertex];
-        int unused = used.nextClearBit(0);
+        unused = used.nextClearBit(unused);
         moveToBest(vertex, labels, totals, unused < rows ? unused : own);
         if (labels[vertex] != own) {
           used.set(own, totals[own] > 0);
           used.set(labels[vertex]);
+          unused = totals[own] > 0 ? unused : Math.min(unused, own);
           Arrays.stream(targets, starts[vertex], starts[vertex + 1]).forEach(due::set);
         }
         due.clear(vertex);

@@ -1,8 +1,6 @@
 package tessera.graph.leiden;
 
 import java.util.BitSet;
-import java.util.stream.IntStream;
-import tessera.graph.EdgeBatch;
 import tessera.graph.Graph;
 
 /** The volumes of a partition's vertices, by index. They are found on first use. */
@@ -15,25 +13,22 @@ final class Volumes {
   Volumes of(Graph.View graph, double scale) {
     if (all.length != graph.size()) {
       all = new long[graph.size()];
-      for (var batch = new EdgeBatch(graph, IntStream.range(0, all.length).toArray());
-          batch.next(); ) {
-        for (int row = 0; row < batch.rows(); row++) {
-          add(batch, row, graph.idAt(batch.index(row)), scale);
-        }
-      }
+      isolated.set(0, all.length);
+      graph.forEachVertex(vertex -> add(vertex, scale));
     }
     return this;
   }
 
-  private void add(EdgeBatch batch, int row, long id, double scale) {
-    double volume = 0;
-    boolean linked = false;
-    for (int edge = batch.start(row); edge < batch.start(row + 1); edge++) {
-      double units = Math.rint(batch.weights()[edge] * scale * scale);
-      volume += units;
-      linked |= units > 0 && batch.targets()[edge] != id;
-    }
-    all[batch.index(row)] = (long) volume;
-    isolated.set(batch.index(row), !linked);
+  private void add(Graph.Vertex vertex, double scale) {
+    int index = vertex.index();
+    long id = vertex.id();
+    vertex.forEachEdge(
+        (target, weight) -> {
+          long units = (long) Math.rint(weight * scale * scale);
+          all[index] += units;
+          if (units > 0 && target != id && isolated.get(index)) {
+            isolated.clear(index);
+          }
+        });
   }
 }
