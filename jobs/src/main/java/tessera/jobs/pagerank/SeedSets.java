@@ -7,6 +7,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ import tessera.graph.GraphInput;
 final class SeedSets {
   private static final int MAX_SETS = 1024;
   private static final int BATCH = 1 << 14;
+
+  private static final Pattern NUMBER_AND_COMMENT = Pattern.compile("-?[0-9]+#");
+
+  private record Named(String set, boolean hasComment) {}
 
   private record Seed(int set, byte[] id, double weight) {}
 
@@ -108,11 +113,14 @@ final class SeedSets {
   /** The names of the sets, or none if the file does not begin as a list of sets does. */
   static List<String> namesIn(Records.Reader reader, GraphInput graph, String location) {
     Set<String> names = new TreeSet<>();
+    boolean numeric = graph.ids() == GraphInput.Ids.NUMBERS;
     try {
       reader.forEach(
-          rows(graph, location, row -> row.getString(0)),
-          name -> {
-            if (names.add(name) && names.size() > MAX_SETS) {
+          rows(graph, location, row -> new Named(row.getString(0), numeric && hasComment(row))),
+          row -> {
+            if (names.isEmpty() && row.hasComment) {
+              throw new BadInputException(location + ": begins with a single seed");
+            } else if (names.add(row.set) && names.size() > MAX_SETS) {
               throw new BadInputException(
                   "%s: expected rows of set, id and weight, with at most %d sets"
                       .formatted(location, MAX_SETS));
@@ -124,6 +132,12 @@ final class SeedSets {
       }
     }
     return List.copyOf(names);
+  }
+
+  /** After a numeric id, a comment may begin anywhere in the line. A set may be called c#. */
+  private static boolean hasComment(Fields row) {
+    return NUMBER_AND_COMMENT.matcher(row.getString(0)).lookingAt()
+        || IntStream.of(1, 2).anyMatch(at -> !row.isNull(at) && row.getString(at).contains("#"));
   }
 
   private static <T> Records.Source<T> rows(

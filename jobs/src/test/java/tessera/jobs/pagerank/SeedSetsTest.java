@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
@@ -42,6 +43,13 @@ class SeedSetsTest {
 
   private JobResult run(String options) {
     return tester.run(PageRank::new, ("--input links " + options).split(" "));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7 # trusted", "7# we trust", "7 1 #trusted", "7 # 3"})
+  void commentAfterTheFirstSeedDoesNotMakeItASet(String first) {
+    tester.crashRuns(0).file("noted", first + (first.startsWith("7 1") ? "\n8 1\n" : "\n8\n"));
+    assertThat(run("--iterations 0 --seeds noted").lines()).contains("7 0.5", "8 0.5");
   }
 
   @ParameterizedTest
