@@ -196,6 +196,16 @@ class FrontierIT {
       Path certificate = work.resolve("certificate.pem");
       Path key = work.resolve("key.pem");
       selfSign(certificate, key);
+      Path other = Files.createDirectory(work.resolve("other")).resolve("key.pem");
+      selfSign(other.resolveSibling("certificate.pem"), other);
+      List<Object> mismatched =
+          List.of("--tls-certificate", certificate, "--tls-key", other, "--allow-any-client");
+      assertThat(
+              cluster
+                  .start("run", "frontier", "--port", port, mismatched, "--detach")
+                  .exitsWith(2)
+                  .err())
+          .contains("is not the key of");
       List<Object> tls =
           List.of("--tls-certificate", certificate, "--tls-key", key, "--tls-clients", certificate);
       cluster.start("run", "frontier", "--port", port, tls, "--detach").succeeds();

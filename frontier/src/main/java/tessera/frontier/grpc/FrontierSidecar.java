@@ -1,9 +1,13 @@
 package tessera.frontier.grpc;
 
 import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.embedded.EmbeddedChannel;
+import io.grpc.netty.shaded.io.netty.handler.codec.DecoderException;
 import io.grpc.netty.shaded.io.netty.handler.ssl.ClientAuth;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContext;
 import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -83,11 +87,42 @@ public final class FrontierSidecar implements Sidecar {
     try {
       SslContextBuilder builder =
           GrpcSslContexts.forServer(new File(tls.certificate()), new File(tls.key()));
+      requireHandshake(builder.build(), tls);
       tls.clients()
           .ifPresent(file -> builder.trustManager(new File(file)).clientAuth(ClientAuth.REQUIRE));
       return builder.build();
     } catch (SSLException | IllegalArgumentException e) {
       throw new BadInputException("cannot use the frontier's TLS credentials: " + e.getMessage());
     }
+  }
+
+  /** In memory. Only a handshake shows whether the key is the certificate's. */
+  private static void requireHandshake(SslContext server, Endpoint.Tls tls) throws SSLException {
+    SslContext anyClient =
+        GrpcSslContexts.forClient().trustManager(InsecureTrustManagerFactory.INSTANCE).build();
+    EmbeddedChannel gateway = new EmbeddedChannel(server.newHandler(ByteBufAllocator.DEFAULT));
+    EmbeddedChannel crawler = new EmbeddedChannel(anyClient.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (deliver(crawler, gateway) || deliver(gateway, crawler)) {
+        // Each message may call for another.
+      }
+    } catch (DecoderException e) {
+      throw new SSLException(
+          "%s is not the key of %s (%s)".formatted(tls.key(), tls.certificate(), e.getMessage()),
+          e);
+    } finally {
+      var _ = gateway.pipeline().close();
+      var _ = crawler.pipeline().close();
+      gateway.releaseOutbound();
+      crawler.releaseOutbound();
+    }
+  }
+
+  private static boolean deliver(EmbeddedChannel from, EmbeddedChannel to) {
+    Object message = from.readOutbound();
+    if (message != null) {
+      to.writeInbound(message);
+    }
+    return message != null;
   }
 }
