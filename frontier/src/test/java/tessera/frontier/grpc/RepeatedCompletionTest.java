@@ -1,6 +1,7 @@
 package tessera.frontier.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.StringList;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +107,19 @@ class RepeatedCompletionTest {
       send(atOnce);
       assertThat(leased()).isFalse();
     }
+  }
+
+  @Test
+  @Tag("known-bug")
+  void forgottenRepeatWithTheLatestDateEndsNoLease() {
+    for (int fetch = 0; fetch < 9; fetch++) {
+      put(fetch("fetch " + fetch, 1));
+      assertThat(leased()).isTrue();
+    }
+
+    put(fetch("fetch 0", 1));
+
+    assertThrows(AssertionError.class, () -> assertThat(leased()).as("its lease holds").isFalse());
   }
 
   @Test
