@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,7 @@ import tessera.formats.Storage;
 import tessera.jobs.bfs.BreadthFirstSearch;
 import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.components.Components;
+import tessera.jobs.dedup.Dedup;
 import tessera.jobs.lcc.ClusteringCoefficient;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
@@ -127,6 +129,27 @@ class InputFormatsTest {
             () -> tester.run(Components::new, "--input=crawl", "--header", "--max-bad-records=4"))
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("has 5 bad records, and --max-bad-records allows 4");
+  }
+
+  @Test
+  void dedupTakesUnsignedIdsBeyondTheSignedOnlyAsText(JobTester tester) throws Exception {
+    tester.crashRuns(0).file("texts", parquet(Row.Type.UINT64, -1, 2));
+    assertThatThrownBy(() -> tester.run(Dedup::new, "--input=texts", "--columns=0,1"))
+        .hasMessageContaining("--ids text");
+    assertThat(tester.run(Dedup::new, "--input=texts", "--columns=0,1", "--ids=text").lines())
+        .containsExactly("18446744073709551615 18446744073709551615");
+  }
+
+  @Test
+  void listedNameThatTheOutputCannotHoldIsRefusedByTheLoad(JobTester tester) {
+    tester
+        .crashRuns(0)
+        .file(
+            "host/vertices/part-0.txt",
+            "0\tcom.a\n1\tcom.m\u00f6bel\n".getBytes(StandardCharsets.ISO_8859_1))
+        .file("host/edges/part-0.txt", "0\t1\n");
+    assertThatThrownBy(() -> tester.run(Components::new, "--input=host", "--output-format=parquet"))
+        .hasMessageContainingAll("vertices/part-0.txt", "UTF-8");
   }
 
   @Test

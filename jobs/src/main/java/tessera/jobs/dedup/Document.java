@@ -35,7 +35,12 @@ final class Document {
 
   private static byte[] numberOf(Fields fields) {
     try {
-      return ByteBuffer.allocate(Long.BYTES).putLong(fields.getLong(0) ^ Long.MIN_VALUE).array();
+      long number = fields.getLong(0);
+      // A uint64 is given as its bits.
+      if (number < 0 && !fields.getString(0).contains("-")) {
+        throw new BadRecordException("an id below 2^63");
+      }
+      return ByteBuffer.allocate(Long.BYTES).putLong(number ^ Long.MIN_VALUE).array();
     } catch (BadRecordException e) {
       throw fields.isNull(0)
           ? e

@@ -8,10 +8,12 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
 import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
+import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
@@ -28,6 +30,8 @@ import tessera.core.table.OwnedTables;
 import tessera.formats.Storage;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.NamedVertexFiles;
+import tessera.formats.records.OutputLimits;
+import tessera.formats.records.Printable;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.load.FileRows;
@@ -232,10 +236,24 @@ public final class AnyIdGraphTable implements KernelInput {
             task.split(),
             (vertex, name, start, end) -> {
               thread.checkAborted();
+              if (input.edgeOptions().grouping().isEmpty()) {
+                requireWritable(task.split(), name, start, end);
+              }
               writer.add(sortKeys.numbered(vertex, name, start, end));
             });
     // The graph's loader reads the same list, and counts its bad records.
     return new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]);
+  }
+
+  /** Such a name cannot be skipped as a bad record, since edges know it only by its number. */
+  private void requireWritable(Split list, byte[] name, int start, int end) {
+    try {
+      OutputLimits.require(input.edgeOptions().outputFormat(), name, start, end);
+    } catch (BadRecordException e) {
+      throw new BadInputException(
+          "%s: expected %s, found %s"
+              .formatted(list.location(), e.getMessage(), Printable.quoted(name, start, end)));
+    }
   }
 
   /** The rows of pages whose hosts can be found. */
