@@ -153,7 +153,8 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
                   behind.set(!call.isSentWithin(Leasing.QUICK_NANOS));
                   return behind.get() || Context.current().isCancelled();
                 };
-            Leasing.Handout handout = leasing.lease(wanted, queues, stop, crawler);
+            Leasing.Handout handout =
+                leasing.leaseAfter(bytesBefore, wanted, queues, stop, crawler);
             boolean exhausted = handout.queues < queues && !behind.get();
             done.set(new Step(handout, exhausted || wanted.key().isPresent()));
           });

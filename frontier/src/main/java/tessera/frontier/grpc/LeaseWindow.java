@@ -13,7 +13,7 @@ final class LeaseWindow {
   static final long MAX_UNREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** HTTP/2 clients take about this much of an answer whether or not anyone reads it. */
-  private static final long INITIAL_BYTES = 1 << 20;
+  static final long INITIAL_BYTES = 1 << 20;
 
   /** The calls whose URLs are queued in the gateway, oldest first. */
   private final SequencedMap<Object, Long> blockedSinceNanos = new LinkedHashMap<>();

@@ -5,13 +5,14 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -38,7 +39,8 @@ import tessera.frontier.protocol.Url;
  * <p>URLs can also wait here for a crawler that reads slowly. Their leases are then extended at
  * once, by as long as they may wait, so that a later stall of the cluster does no harm. Each lease
  * has a second grace for that, after which the {@link Outbox} drops its URL, whatever this class is
- * waiting for. See {@link Handout}.
+ * waiting for. See {@link Handout}. An answer that is too large to leave at once does not run that
+ * race: its leases are renewed with their extension before any URL is queued.
  *
  * <p>A grace would lengthen a short term noticeably, and an extension any term, so the owner of
  * such a lease is told once it has been delivered.
@@ -60,6 +62,7 @@ final class Leasing {
   /** How much one call may take in URLs that are each larger than their partition's share. */
   private static final int LARGE_URL_BYTES = 12 << 20;
 
+  private static final int FRAMING_BYTES = 16;
   private static final int MAX_NEEDS = 1 << 14;
 
   /** Where one crawl, or any if it is empty, takes its next URL from. */
@@ -96,6 +99,17 @@ final class Leasing {
    * @param crawler takes each URL, and the time by which it must have left
    */
   Handout lease(Wanted wanted, int queues, BooleanSupplier stop, ObjLongConsumer<Url> crawler) {
+    return leaseAfter(0, wanted, queues, stop, crawler);
+  }
+
+  /** The same, for a call that has sent so many bytes before. */
+  Handout leaseAfter(
+      long sentBytes,
+      Wanted wanted,
+      int queues,
+      BooleanSupplier stop,
+      ObjLongConsumer<Url> crawler) {
+    long windowBytes = LeaseWindow.INITIAL_BYTES - sentBytes;
     List<Integer> candidates = candidates(wanted);
     Map<Integer, Integer> rooms = new HashMap<>();
     int spareBytes = LARGE_URL_BYTES;
@@ -109,7 +123,12 @@ final class Leasing {
     Handout handout = new Handout(wanted.termMillis());
     while (handout.queues < queues && !candidates.isEmpty()) {
       long token = tokens.nextLong();
-      InTime inTime = leaseInTime(token, wanted, queues - handout.queues, candidates, rooms, stop);
+      InTime inTime =
+          leaseInTime(token, wanted, queues - handout.queues, candidates, rooms, windowBytes, stop);
+      windowBytes -= bytesOf(inTime.answers);
+      if (inTime.extended) {
+        handout.extendedTokens.add(token);
+      }
       List<Integer> again = new ArrayList<>();
       for (int partition : candidates) {
         Leased answer = inTime.answers.get(partition);
@@ -180,6 +199,8 @@ final class Leasing {
     private final long termMillis;
     private final SequencedMap<Long, List<Integer>> partitionsByToken = new LinkedHashMap<>();
 
+    private final Set<Long> extendedTokens = new HashSet<>();
+
     /** How many queues gave URLs. */
     int queues;
 
@@ -192,35 +213,43 @@ final class Leasing {
       if (!partitionsByToken.isEmpty() && !outbox.awaitSent(QUICK_NANOS)) {
         awaitSlowCrawler(outbox, partitionsByToken.pollLastEntry());
       }
-      if (termMillis < SHORT_TERM_MILLIS) {
-        partitionsByToken.forEach(
-            (token, owners) ->
-                outbox.askCluster(() -> tell(owners, new Delivered(token, termMillis))));
-      }
+      partitionsByToken.forEach(
+          (token, owners) -> {
+            if (extendedTokens.contains(token)) {
+              giveBack(token, owners);
+            } else if (termMillis < SHORT_TERM_MILLIS) {
+              outbox.askCluster(() -> tell(owners, new Delivered(token, termMillis)));
+            }
+          });
     }
 
     private void awaitSlowCrawler(Outbox outbox, Map.Entry<Long, List<Integer>> last)
         throws InterruptedException {
-      long patienceMillis = Math.max(termMillis, LEAST_PATIENCE_MILLIS);
+      long patienceMillis = patienceMillis(termMillis);
       long endNanos = nanoTime.getAsLong() + TimeUnit.MILLISECONDS.toNanos(patienceMillis);
       Command extend = new Extend(last.getKey(), termMillis, patienceMillis);
-      AtomicBoolean asked = new AtomicBoolean();
       try {
-        outbox.askCluster(
-            () -> {
-              asked.set(true);
-              tell(last.getValue(), extend);
-            });
-        outbox.keepUntil(endNanos);
+        if (!extendedTokens.contains(last.getKey())) {
+          outbox.askCluster(
+              () -> {
+                extendedTokens.add(last.getKey());
+                tell(last.getValue(), extend);
+              });
+          outbox.keepUntil(endNanos);
+        }
         if (!outbox.awaitSent(endNanos - nanoTime.getAsLong())) {
           outbox.drop();
         }
       } finally {
-        // Even if the call has ended, or its URLs would be withheld for the whole extension.
-        if (asked.get()) {
-          Context.ROOT.run(() -> tell(last.getValue(), new Delivered(last.getKey(), termMillis)));
+        if (extendedTokens.contains(last.getKey())) {
+          giveBack(last.getKey(), last.getValue());
         }
       }
+    }
+
+    /** Even if the call has ended, or its URLs would be withheld for the whole extension. */
+    private void giveBack(long token, List<Integer> owners) {
+      Context.ROOT.run(() -> tell(owners, new Delivered(token, termMillis)));
     }
 
     private void tell(List<Integer> owners, Command command) {
@@ -231,7 +260,24 @@ final class Leasing {
   }
 
   /** Answers that came before their grace ended; none if the call is to stop. */
-  private record InTime(Map<Integer, Leased> answers, long leaveByNanos) {}
+  private record InTime(Map<Integer, Leased> answers, long leaveByNanos, boolean extended) {}
+
+  private static long patienceMillis(long termMillis) {
+    return Math.max(termMillis, LEAST_PATIENCE_MILLIS);
+  }
+
+  private static long bytesOf(Map<Integer, Leased> answers) {
+    return answers.values().stream()
+        .flatMap(answer -> answer.urls().stream())
+        .mapToLong(
+            url ->
+                (long) url.text().length()
+                    + url.queue().key().length()
+                    + url.queue().crawl().length()
+                    + url.metadata().length
+                    + FRAMING_BYTES)
+        .sum();
+  }
 
   private List<Integer> candidates(Wanted wanted) {
     if (wanted.key().isPresent()) {
@@ -249,14 +295,18 @@ final class Leasing {
       int queues,
       List<Integer> candidates,
       Map<Integer, Integer> rooms,
+      long windowBytes,
       BooleanSupplier stop) {
     Map<Integer, Leased> answers = new LinkedHashMap<>();
     long grace = firstGraceMillis();
     long tookBeforeNanos = 0;
+    boolean extended = windowBytes <= 0;
     while (!stop.getAsBoolean()) {
       // The second grace lengthens only the term, and not the queues' delays.
+      long waitMillis = extended ? patienceMillis(wanted.termMillis()) : grace;
       Wanted longer =
-          new Wanted(wanted.crawl(), wanted.key(), wanted.perQueue(), wanted.termMillis() + grace);
+          new Wanted(
+              wanted.crawl(), wanted.key(), wanted.perQueue(), wanted.termMillis() + waitMillis);
       Map<Integer, Lease> leases = new LinkedHashMap<>();
       for (int at = 0; at < candidates.size(); at++) {
         int partition = candidates.get(at);
@@ -268,19 +318,32 @@ final class Leasing {
         }
       }
       long start = nanoTime.getAsLong();
-      answers.putAll(partitions.ask(leases, Leased.class));
+      partitions
+          .ask(leases, Leased.class)
+          .forEach((partition, answer) -> answers.merge(partition, answer, Leasing::renewed));
       long tookNanos = nanoTime.getAsLong() - start;
       noteTrip(start, tookNanos);
       long graceNanos = TimeUnit.MILLISECONDS.toNanos(grace);
+      boolean needsExtension = !extended && bytesOf(answers) > windowBytes;
+      extended |= needsExtension;
       if (tookNanos <= graceNanos) {
-        return new InTime(answers, start + 2 * graceNanos);
+        if (needsExtension) {
+          continue;
+        }
+        return new InTime(
+            answers, start + graceNanos + TimeUnit.MILLISECONDS.toNanos(waitMillis), extended);
       }
       // One late answer may have waited out a fault. Two show how slow the cluster is.
       long usualMillis = TimeUnit.NANOSECONDS.toMillis(Math.min(tookNanos, tookBeforeNanos));
       grace = 2 * Math.max(grace, usualMillis);
       tookBeforeNanos = tookNanos;
     }
-    return new InTime(Map.of(), 0);
+    return new InTime(Map.of(), 0, false);
+  }
+
+  /** A renewal does not look whether other queues have URLs to give. */
+  private static Leased renewed(Leased before, Leased now) {
+    return new Leased(now.urls(), now.queues(), before.more() || now.more(), now.neededBytes());
   }
 
   /** Spares a call on a slow cluster the round trips in which it would find that out. */

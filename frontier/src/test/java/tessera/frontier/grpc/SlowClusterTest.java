@@ -324,6 +324,26 @@ class SlowClusterTest {
   }
 
   @Test
+  void answerTooLargeToLeaveAtOnceMayWaitWithoutAskingTheCluster() throws InterruptedException {
+    discover(
+        IntStream.range(0, 200).mapToObj(i -> i + ":" + "x".repeat(9000)).toArray(String[]::new));
+    AtomicLong leaveByNanos = new AtomicLong();
+    var wanted = new Command.Wanted(Optional.empty(), Optional.empty(), 999, 10_000);
+    Leasing.Handout handout =
+        new Leasing(new Partitions(frontier), frontier::nanoTime)
+            .lease(wanted, 1, () -> false, (_, nanos) -> leaveByNanos.set(nanos));
+    assertThat(Duration.ofNanos(leaveByNanos.get())).isGreaterThan(Duration.ofSeconds(30));
+
+    frontier.advance(Duration.ofSeconds(25));
+    assertThat(lease(1, 500, 999)).isEmpty();
+    handout.awaitDelivery(new ReadAfter(Duration.ofSeconds(1)));
+    frontier.advance(Duration.ofSeconds(10).minusNanos(1));
+    assertThat(lease(2, 500, 999)).isEmpty();
+    frontier.advance(Duration.ofSeconds(1));
+    assertThat(lease(3, 500, 999)).hasSize(200);
+  }
+
+  @Test
   void slowCrawlerCostsOneExtensionWhichIsGivenBackEvenIfItsAnswerIsLost() {
     // One of two partitions has all the queues, and so is asked a second time.
     FakeFrontier uneven = new FakeFrontier(2);
