@@ -26,6 +26,7 @@
                 <includes>
                   <include>dev.tessera:*</include>
                   <include>io.netty:*</include>
+                  <include>org.slf4j:slf4j-api</include>
                 </includes>
                 <excludes>
                   <exclude>io.netty:netty-transport-native-epoll</exclude>

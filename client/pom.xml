@@ -38,6 +38,8 @@
                 <includes>
                   <include>dev.tessera:*</include>
                   <include>io.netty:*</include>
+                  <!-- Not relocated, so that an application's own logging takes its place. -->
+                  <include>org.slf4j:slf4j-api</include>
                 </includes>
                 <!-- Without native code it uses the JDK's sockets and TLS. -->
                 <excludes>

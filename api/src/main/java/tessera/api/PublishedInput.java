@@ -27,7 +27,8 @@ public record PublishedInput(int index, String name, String table, Mode mode)
     OPTIONAL,
     /**
      * For jobs that serve. Each round of {@link Controller#serve} reads the version that is latest
-     * when it begins, on every partition. A table that does not exist reads as empty.
+     * when it begins, on every partition. A table that does not exist reads as empty. A job that
+     * does not serve keeps the version that it first opened.
      */
     LATEST
   }

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.client.JobHandle;
 import tessera.client.JobRequest;
 import tessera.client.RequestException;
 import tessera.protocol.JobSpec;
@@ -61,6 +62,7 @@ class AttachIT {
 
     assertThat(count("monday", "--publish=words").exitsWith(1).err())
         .contains("has since been published by tuesday");
+    count("monday", "--publish=words", "--partitions=3").exitsWith(1);
     assertThat(onlyWordOf("words")).isEqualTo("tuesday");
 
     count("monday", "--publish=words", "--rerun").succeeds();
@@ -135,14 +137,24 @@ class AttachIT {
   void jobThatHasBeenForgottenIsNotRunAgain() throws IOException {
     Path input = write("ancient/part-0", "ancient");
     count("ancient", "--publish=history").succeeds();
+    JobHandle ancient = cluster.client().job("ancient");
+    write("broken/part-0", "1 x");
+    List<String> failed =
+        List.of("run", "import", "--input=broken", "--keep=web", "--name=broken", "--attach");
+    cluster.start(failed).exitsWith(2);
     write("ancient/part-0", "later");
-    while (cluster.job("ancient").isPresent()) {
+    while (cluster.job("ancient").or(() -> cluster.job("broken")).isPresent()) {
       cluster.client().run("wordcount", "--input=" + input, "--publish=history").await();
     }
     write("ancient/part-0", "ancient");
 
     assertThat(count("ancient", "--publish=history").exitsWith(1).err()).contains("so long ago");
     assertThat(onlyWordOf("history")).isEqualTo("later");
+    assertThat(cluster.start(failed).exitsWith(1).err()).contains("so long ago");
+    assertThatThrownBy(ancient::await)
+        .isInstanceOfSatisfying(
+            RequestException.class,
+            e -> assertThat(e.reason()).isEqualTo(RequestException.Reason.OUTCOME_UNKNOWN));
     count("ancient", "--publish=history", "--rerun").succeeds();
     assertThat(onlyWordOf("history")).isEqualTo("ancient");
   }

@@ -240,6 +240,12 @@ class HttpApiIT {
     cluster.start("resume", "resumed").succeeds();
     assertThat(ask("cluster", "POST /v1/jobs/resumed/resume", "")).contains(" 200 ");
 
+    String rows =
+        "/rows?columns=uint64,uint64&shard=0&segment=0&version="
+            + cluster.client().published("gone").snapshot().version();
+    assertThat(ask("cluster", "GET /v1/tables/gone" + rows, "")).contains(" 200 ");
+    assertThat(ask("cluster", "GET /v1/tables/other" + rows, "")).contains(" 410 ");
+
     cluster.client().dropTable("gone");
 
     String why = "its table gone has been dropped";

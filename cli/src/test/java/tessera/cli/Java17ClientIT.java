@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An application on Java 17, with only the client's jars, uses a cluster on Java 25. */
 class Java17ClientIT {
-  private static final String CLIENT_JARS = "(tessera-client-.*-all|slf4j-api-.*)\\.jar";
+  private static final String CLIENT_JARS = "tessera-client-.*-all\\.jar";
 
   private static final String APPLICATION =
       """

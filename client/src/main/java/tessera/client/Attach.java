@@ -82,15 +82,17 @@ final class Attach {
     Reply.ResultChecked checked =
         check(client, new Request.CheckResult(job.name(), job.submission(), wanted.submission()));
     Optional<String> outdated = checked.outdated().or(checked::unreadable);
-    Optional<Long> submission = Optional.of(job.submission());
     if (outdated.isPresent()) {
       requireRerun(outdated.get());
       return replace(job, checked);
     } else if (checked.failedBeforeCommit() && !hasSameSettings(job)) {
       // It may have failed for its settings, such as too little memory, and a resume keeps those.
-      return submit(wanted.withArguments(job.arguments()), Unless.NAME_IS_KEPT, submission);
+      return submit(
+          wanted.withArguments(job.arguments()),
+          Unless.NAME_IS_KEPT,
+          Optional.of(job.submission()));
     }
-    client.ask(new Request.Resume(job.name(), submission, /* fromStore= */ false, rerun));
+    client.resume(job.name(), job.submission(), /* fromStore= */ false, rerun);
     return job;
   }
 

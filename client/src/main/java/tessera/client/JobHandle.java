@@ -34,22 +34,35 @@ public final class JobHandle {
    *
    * @throws JobFailedException if it failed or was cancelled
    * @throws RequestException if the cluster does not answer within the client's time limit. The job
-   *     goes on, and this may be called again
+   *     goes on, and this may be called again. Also if the cluster has forgotten the job, whose
+   *     outcome is then unknown
    */
   public void await() {
     Reply.Progress progress;
     do {
-      progress = client.watch(name, Long.MAX_VALUE);
-      if (client.specification(name).submission() != submission) {
-        throw new RequestException(
-            RequestException.Reason.OUTCOME_UNKNOWN,
-            "a later job took the name " + name + "; how this one ended is not known");
-      }
+      progress = poll();
     } while (!progress.state().stopped());
     if (progress.state() != JobState.DONE) {
       Optional<String> failed = progress.failure().map(why -> " failed: " + why.message());
       throw new JobFailedException(name + failed.orElse(" was cancelled"));
     }
+  }
+
+  private Reply.Progress poll() {
+    String why = "a later job took the name " + name;
+    try {
+      Reply.Progress progress = client.watch(name, Long.MAX_VALUE);
+      if (client.specification(name).submission() == submission) {
+        return progress;
+      }
+    } catch (RequestException e) {
+      if (e.reason() != RequestException.Reason.BAD_REQUEST) {
+        throw e;
+      }
+      why = "the cluster no longer lists the job " + name;
+    }
+    throw new RequestException(
+        RequestException.Reason.OUTCOME_UNKNOWN, why + "; how this one ended is not known");
   }
 
   /**

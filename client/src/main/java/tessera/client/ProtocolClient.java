@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -291,7 +292,8 @@ public final class ProtocolClient extends Client {
 
   Reply submit(JobSpec spec, Request.Submit.Unless unless, Optional<Long> replaces) {
     JobSpec stored = spec.store().isEmpty() ? spec.withStore(defaultStore) : spec;
-    Request submit = new Request.Submit(withVolumes(stored).withJarDigest(), unless, replaces);
+    Request submit =
+        new Request.Submit(withVolumes(stored).withJarDigest(), unless, replaces, newId());
     Reply reply;
     while ((reply = ask(submit)) instanceof Reply.JarMissing) {
       JarPart.upload(spec, this::ask);
@@ -377,12 +379,20 @@ public final class ProtocolClient extends Client {
 
   /** The same, but is refused by a job of that name with another {@link JobSpec#submission}. */
   public void resume(String job, long submission) {
-    ask(new Request.Resume(job, Optional.of(submission)));
+    resume(job, submission, /* fromStore= */ false, /* replacesLater= */ false);
+  }
+
+  void resume(String job, long submission, boolean fromStore, boolean replacesLater) {
+    ask(new Request.Resume(job, Optional.of(submission), fromStore, replacesLater, newId()));
+  }
+
+  private static Optional<Long> newId() {
+    return Optional.of(ThreadLocalRandom.current().nextLong());
   }
 
   /** Has a job whose checkpoint has lost files go on from the older copy in its store. */
   public void resumeFromStore(String job, long submission) {
-    ask(new Request.Resume(job, Optional.of(submission), true));
+    resume(job, submission, /* fromStore= */ true, /* replacesLater= */ false);
   }
 
   /** Returns once a worker that is about to be stopped has handed over its work and its copies. */

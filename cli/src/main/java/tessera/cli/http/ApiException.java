@@ -43,7 +43,8 @@ final class ApiException extends RuntimeException {
   static ApiException of(RequestException failure) {
     String message = String.valueOf(failure.getMessage());
     // The leader's refusals have no code for a name that it does not know.
-    boolean unknownName = message.matches("(?s)there is no (job|published table) named .*");
+    boolean unknownName =
+        message.matches("(?s)there is no (job|published table|kept graph) named .*");
     Code code =
         switch (failure.reason()) {
           case BAD_REQUEST -> unknownName ? Code.NOT_FOUND : Code.BAD_REQUEST;

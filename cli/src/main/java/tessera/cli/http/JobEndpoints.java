@@ -4,6 +4,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import tessera.cli.bundled.ExportDefaults;
 import tessera.cli.command.Json;
 import tessera.cli.operate.StatusJson;
 import tessera.cli.run.ResumeCommand;
@@ -51,7 +52,7 @@ final class JobEndpoints {
             "store",
             "partitions",
             "memory");
-    JobSpec spec = specification(request.name(), body);
+    JobSpec spec = ExportDefaults.addTo(specification(request.name(), body), request.leader());
     if (body.flag("attach")) {
       return identify(request.leader().attach(spec, body.flag("rerun")));
     } else if (body.flag("rerun")) {

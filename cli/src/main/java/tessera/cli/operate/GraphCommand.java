@@ -6,7 +6,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -237,15 +236,11 @@ public final class GraphCommand {
 
     @Override
     public void perform() throws IOException {
-      if (columns == null) {
-        try (ProtocolClient client = cluster.connect()) {
-          columns =
-              client.kept(name()).columns().stream()
-                  .map(KeptInfo.Piece::name)
-                  .collect(Collectors.joining(","));
-        }
-      }
-      run("graph-export", columns.isEmpty() ? List.of() : List.of("--columns=" + columns));
+      run(
+          "graph-export",
+          columns == null
+              ? List.of()
+              : List.of("--columns=" + (columns.isEmpty() ? "id" : columns)));
     }
   }
 

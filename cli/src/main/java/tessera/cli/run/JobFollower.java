@@ -101,7 +101,10 @@ final class JobFollower {
       try {
         return request.apply(client);
       } catch (RequestException e) {
-        if (e.reason().refused()) {
+        if (e.reason() == RequestException.Reason.BAD_REQUEST) {
+          throw new CommandFailure(
+              "the cluster no longer lists " + job + "; how it ended is not known");
+        } else if (e.reason().refused()) {
           throw e;
         }
         excuse("The cluster is not answering; waiting for it");

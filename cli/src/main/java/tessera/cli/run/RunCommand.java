@@ -11,6 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
+import tessera.cli.bundled.ExportDefaults;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
@@ -156,9 +157,7 @@ public final class RunCommand implements Action {
         FrontierPort.checkUsable(frontier.orElseThrow());
       }
       JobSpec accepted =
-          attach
-              ? Admitting.attach(client, job.spec(name, Math.max(1, job.minWorkers)), rerun)
-              : submit(client);
+          attach ? Admitting.attach(client, spec(name, client), rerun) : submit(client);
       if (detach) {
         if (attach) {
           ResumeCommand.requireResumable(client, name);
@@ -180,18 +179,20 @@ public final class RunCommand implements Action {
 
   /** A name of our own choosing may be taken meanwhile: then try the next. */
   private JobSpec submit(ProtocolClient client) throws IOException {
-    int minWorkers = Math.max(1, job.minWorkers);
     JobSpec spec;
     if (name.isEmpty()) {
       do {
-        spec =
-            job.spec(freeName(client.status(), JobSpec.usualName(job.choice.code())), minWorkers);
+        spec = spec(freeName(client.status(), JobSpec.usualName(job.choice.code())), client);
       } while (!Admitting.submitIfNameIsFree(client, spec));
     } else {
-      spec = job.spec(name, minWorkers);
+      spec = spec(name, client);
       Admitting.submit(client, spec);
     }
     return spec;
+  }
+
+  private JobSpec spec(String named, ProtocolClient client) throws IOException {
+    return ExportDefaults.addTo(job.spec(named, Math.max(1, job.minWorkers)), client);
   }
 
   private static String freeName(Status status, String usual) {

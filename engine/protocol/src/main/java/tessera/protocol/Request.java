@@ -16,8 +16,11 @@ public sealed interface Request {
    *
    * @param replaces a submission of that name, which is cancelled if it has not stopped, but only
    *     once the new job's options and input have passed their checks
+   * @param id is random, and is shared by the copies of one request, so that a refusal holds for
+   *     all
    */
-  record Submit(JobSpec spec, Unless unless, Optional<Long> replaces) implements Request {
+  record Submit(JobSpec spec, Unless unless, Optional<Long> replaces, Optional<Long> id)
+      implements Request {
     /** When the job is not to be submitted. */
     public enum Unless {
       /** Only a job that is running, or holds updates, keeps its name. */
@@ -31,7 +34,7 @@ public sealed interface Request {
     }
 
     public Submit(JobSpec spec, Unless unless) {
-      this(spec, unless, Optional.empty());
+      this(spec, unless, Optional.empty(), Optional.empty());
     }
 
     public Submit(JobSpec spec) {
@@ -90,11 +93,17 @@ public sealed interface Request {
    * @param submission if present, a job of that name with another one refuses the request
    * @param fromStore whether a checkpoint that has lost files gives way to its copy in the store
    * @param replacesLater whether the job may replace what later jobs have saved
+   * @param id as that of a {@link Submit}
    */
-  record Resume(String job, Optional<Long> submission, boolean fromStore, boolean replacesLater)
+  record Resume(
+      String job,
+      Optional<Long> submission,
+      boolean fromStore,
+      boolean replacesLater,
+      Optional<Long> id)
       implements Request {
     public Resume(String job, Optional<Long> submission, boolean fromStore) {
-      this(job, submission, fromStore, false);
+      this(job, submission, fromStore, false, Optional.empty());
     }
 
     public Resume(String job, Optional<Long> submission) {

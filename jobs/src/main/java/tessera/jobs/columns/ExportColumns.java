@@ -25,13 +25,17 @@ public final class ExportColumns implements Job {
   @Override
   public Program declare(Tables tables, Options options) {
     options.describe("--graph", "The kept graph.");
-    options.describe("--columns", "Its columns, as A,B.");
+    options.describe("--columns", "Its columns, as A,B; or id, for the ids alone.");
     GraphInput input = GraphInput.kept(options.text("--graph"), GraphInput.Use.VERTICES);
     boolean writesAll = options.optionalText("--top").isEmpty();
     Graph graph =
         Graph.declare(tables, "graph", writesAll ? input.writtenTo(tables.output()) : input);
     List<String> names =
-        options.optionalText("--columns").map(all -> List.of(all.split(",", -1))).orElse(List.of());
+        options
+            .optionalText("--columns")
+            .filter(all -> !all.equals("id"))
+            .map(all -> List.of(all.split(",", -1)))
+            .orElse(List.of());
     if (names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
         < names.size()) {
       throw new BadInputException("--columns names a column twice: " + String.join(",", names));

@@ -190,6 +190,31 @@ class RestoredCodeTest extends ServingCluster {
     }
   }
 
+  @Test
+  void tableThatOnlyTheNewJarReadsAtOneVersionIsNotEmpty() {
+    publish();
+    serve(lookingUp(PublishedInput.Mode.LATEST));
+    backUp("job");
+    restore("job", "restored", lookingUp(PublishedInput.Mode.OPTIONAL), false);
+    assertThat(read("restored", 0)).isEqualTo(1);
+  }
+
+  private static Job lookingUp(PublishedInput.Mode mode) {
+    return (tables, _) -> {
+      var words = PublishedInput.declare(tables, "words", "words", mode);
+      serveLongs(
+          tables,
+          (partition, key) ->
+              partition
+                  .of(words)
+                  .getAll(new long[] {key})
+                  .getFirst()
+                  .map(row -> row.getLong(1))
+                  .orElse(0L));
+      return Controller::serveForever;
+    };
+  }
+
   /** Key k has k fetches, wherever a record is saved. The answer is -1 if any of those disagree. */
   private static <P extends Page> Job pages(
       Class<P> type, BiFunction<Long, Long, P> make, boolean loops) {

@@ -214,7 +214,8 @@ class RetriesTest {
     Submission monday = failAndMend("two --graph web --into spam");
     graphs.run(LOAD + "tuesday");
 
-    graphs.ask(new Request.Resume(monday.spec().name(), Optional.empty(), false, true));
+    graphs.ask(
+        new Request.Resume(monday.spec().name(), Optional.empty(), false, true, Optional.empty()));
     graphs.runFor(10);
 
     assertThat(graphs.export("spam2")).isEqualTo(Map.of("1", "2", "2", "2"));
@@ -262,7 +263,10 @@ class RetriesTest {
     Reply reply =
         graphs.ask(
             new Request.Submit(
-                next, Request.Submit.Unless.NAME_IS_KEPT, Optional.of(job.spec().submission())));
+                next,
+                Request.Submit.Unless.NAME_IS_KEPT,
+                Optional.of(job.spec().submission()),
+                Optional.empty()));
 
     if (input.equals("links")) {
       assertThat(reply).isEqualTo(new Reply.Accepted());
@@ -276,6 +280,22 @@ class RetriesTest {
                   .stopped())
           .isFalse();
     }
+  }
+
+  @Test
+  void copyOfARefusedRequestIsRefusedThoughTheCauseHasGone() {
+    JobSpec job =
+        again(graphs.run(LOAD + "tuesday").spec(), 100)
+            .withArguments(List.of("--graph=web", "--columns=id,a", "--input=late"));
+    Request submit =
+        new Request.Submit(
+            job, Request.Submit.Unless.NAME_IS_KEPT, Optional.empty(), Optional.of(7L));
+    assertThat(graphs.ask(submit)).isInstanceOf(Reply.Refused.class);
+
+    graphs.write("late", "1 1\n");
+
+    assertThat(graphs.ask(submit)).isInstanceOf(Reply.Refused.class);
+    assertThat(graphs.ask(new Request.Submit(job))).isEqualTo(new Reply.Accepted());
   }
 
   private Submission failAndMend(String command) {

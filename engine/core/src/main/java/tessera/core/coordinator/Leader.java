@@ -73,6 +73,7 @@ final class Leader {
   private final HeartbeatRelaySelection relaySelection;
   private final LeadershipCheck leadershipCheck;
   private final JobRequests jobRequests;
+  private final Refusals refusals = new Refusals();
   private final ResultChecks resultChecks;
   private final TableRequests tables;
   private final StatusReporter reporter;
@@ -331,7 +332,8 @@ final class Leader {
   private void dispatch(Request request, Consumer<Reply> client) {
     switch (request) {
       case Request.Describe _ -> client.accept(new Reply.Described(reporter.status()));
-      case Request.Submit submit -> jobRequests.submit(submit, client);
+      case Request.Submit submit ->
+          refusals.unlessRefused(submit.id(), client, to -> jobRequests.submit(submit, to));
       case Request.CheckResult check ->
           jobRequests.withJob(
               check.job(), client, job -> client.accept(resultChecks.answer(check, job)));
@@ -339,7 +341,8 @@ final class Leader {
       case Request.Cancel cancel -> jobRequests.cancel(cancel, client);
       case Request.PutJar put -> jars.put(put.part(), client);
       case Request.ReadJar read -> node.jars.answer(read, client);
-      case Request.Resume resume -> jobRequests.resume(resume, client);
+      case Request.Resume resume ->
+          refusals.unlessRefused(resume.id(), client, to -> jobRequests.resume(resume, to));
       case Request.Identify(String name, _) -> client.accept(jobRequests.identify(name));
       case Request.Specify(String name) ->
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));

@@ -571,7 +571,7 @@ final class Submissions {
         versions.putIfAbsent(JobMetadata.Pins.keyOf(table.name(), false), version);
       }
     }
-    if (!tables.isEmpty() && metadata.inputs.get().isEmpty()) {
+    if (!tables.isEmpty()) {
       metadata.pins.set(
           metadata.pins.get().orElse(JobMetadata.Pins.NONE).withVersions(versions), changes);
     }
@@ -633,7 +633,7 @@ final class Submissions {
   /** A failed job that holds outside updates is kept until somebody cancels it. */
   private static boolean isDisposable(JobRun job) {
     boolean irreplaceable =
-        job.metadata().job().serves() && job.metadata().checkpoint.get().isPresent();
+        job.metadata().isIrreplaceable() && job.metadata().checkpoint.get().isPresent();
     return job.hasStopped() && !irreplaceable;
   }
 }

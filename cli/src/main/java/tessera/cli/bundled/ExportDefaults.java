@@ -1,0 +1,28 @@
+package tessera.cli.bundled;
+
+import java.util.List;
+import java.util.Optional;
+import tessera.client.ProtocolClient;
+import tessera.core.job.Arguments;
+import tessera.protocol.JobSpec;
+import tessera.protocol.KeptInfo;
+
+/** An export of a kept graph takes all its columns, unless it is given some. */
+public final class ExportDefaults {
+  private ExportDefaults() {}
+
+  /** They are not among the given arguments, so a retry is the same job once there are more. */
+  public static JobSpec addTo(JobSpec job, ProtocolClient client) {
+    if (!job.code().equals("graph-export")) {
+      return job;
+    }
+    Arguments given = new Arguments(job.arguments(), job.directory());
+    Optional<String> graph = given.optionalText("--graph");
+    if (graph.isEmpty() || given.optionalText("--columns").isPresent()) {
+      return job;
+    }
+    List<String> all =
+        client.kept(graph.get()).columns().stream().map(KeptInfo.Piece::name).toList();
+    return all.isEmpty() ? job : job.plusInferred(List.of("--columns=" + String.join(",", all)));
+  }
+}
