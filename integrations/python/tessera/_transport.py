@@ -78,6 +78,10 @@ class Transport:
         """Whether the cluster can be reached only from this machine, and so runs on it."""
         return all(host in ("localhost", "::1") or host.startswith("127.") for host, _ in self._addresses)
 
+    def first_address(self) -> tuple[str, int]:
+        """Tells this cluster from others, even once it has grown."""
+        return self._addresses[0]
+
     def close(self) -> None:
         with self._lock:
             idle, self._idle = self._idle, []

@@ -3,12 +3,14 @@
 from __future__ import annotations
 
 import base64
+import contextlib
 import os
 import re
 import secrets
 from pathlib import Path
 from typing import Any, Iterable
 
+from . import errors
 from ._staging import Staging, is_frame
 from ._transport import Transport, path_of
 from .graph import Graph
@@ -96,18 +98,28 @@ class Cluster:
             if isinstance(options.get(keyword), Iterable) and not isinstance(options[keyword], str):
                 options[keyword] = ",".join(map(_text, options[keyword]))
         frames = {keyword: value for keyword, value in options.items() if is_frame(value)}
-        if frames and attach:
-            raise ValueError("attach compares a job's files, so it cannot take a frame")
-        staging = Staging(self._staging, self._transport.is_local())
+        positions = [int(each) for each in str(options.get("columns", "")).split(",") if each.isdecimal()]
+        staging = Staging(self._staging, self._transport.is_local(), f"{self._transport.first_address()} {name}")
         try:
-            options.update((keyword, staging.write(frame)) for keyword, frame in frames.items())
+            options.update((keyword, staging.write(frame, positions)) for keyword, frame in frames.items())
             request["arguments"] = [_text(word) for word in arguments] + _command_line(options)
             given = {member: value for member, value in request.items() if value is not None}
-            accepted = self._transport.change("PUT", path_of("jobs", name), given)
-        except BaseException:
-            staging.remove()
+            return Job(self._transport, name, self._submit(name, given), when_stopped=staging.remove)
+        except errors.OutcomeUnknown:
+            # The job may have been accepted, and then needs its files.
             raise
-        return Job(self._transport, name, accepted["submission"], when_stopped=staging.remove)
+        except BaseException:
+            staging.remove(only_new=True)
+            raise
+
+    def _submit(self, name: str, request: dict) -> str:
+        try:
+            return self._transport.change("PUT", path_of("jobs", name), request)["submission"]
+        except KeyboardInterrupt:
+            # This also keeps a request that is still on its way from starting the job.
+            with contextlib.suppress(errors.Refused):
+                Job(self._transport, name, request["submission"]).cancel()
+            raise
 
     def job(self, name: str) -> Job:
         """The job of this name, whoever submitted it. This sends no request."""

@@ -49,6 +49,8 @@ class Graph:
 
     def change(self, changes: Any = None, removed: Any = None, **options: Any) -> Graph:
         """Replaces the links of the pages in ``changes``, and carries the columns over."""
+        if _staging.is_by_id(removed):
+            raise ValueError("removed takes only ids, which this series may have in its values or its index; give series.tolist() or series.index")
         return self.run("import", changes=changes, removed=_as_input(removed), **options)
 
     def derive(self, name: str, **options: Any) -> Graph:
@@ -79,13 +81,18 @@ class Graph:
         """
         :param seeds: a path; a list of ids; a dict from id to weight; or a frame with the column
             ``id``, and perhaps ``weight`` and ``set``. Sets are ranked in one pass, and each gives
-            the column INTO_SET. A list ``into`` names those, in the order of the sets' names
+            the column INTO_SET. A list ``into`` names those, in the order of the sets' names or numbers
         """
         seeds = _as_input(seeds)
         if _staging.is_frame(seeds):
-            seeds = _staging.table_of(seeds)
+            table = _staging.table_of(seeds)
+            if set(table.column_names) <= {"set", "weight"}:
+                raise ValueError('the seeds have no column id; if their index holds the ids, give frame.rename_axis("id")')
+            seeds = table
+            if "set" in seeds.column_names and into is not None and not isinstance(into, str):
+                into = _in_order_of_text(into, seeds["set"].unique().drop_null().to_pylist())
             if "set" in seeds.column_names and "weight" not in seeds.column_names:
-                seeds = seeds.append_column("weight", _arrow.require("pyarrow").repeat(1.0, len(seeds)))
+                seeds = _with_weights(seeds)
         return self._bundled("pagerank", into, seeds=seeds, **options)
 
     def iterate(
@@ -123,14 +130,14 @@ class Graph:
         if _staging.is_frame(input):
             if hasattr(input, "to_frame") and hasattr(input, "rename_axis"):
                 input = input.rename_axis("id").to_frame()
-            input = _staging.table_of(input)
-            columns = sorted(input.column_names, key=lambda name: name != "id") if columns is None else list(columns)
+            input = _staging.table_by_id(input) if columns is None else _staging.table_of(input)
+            columns = input.column_names if columns is None else list(columns)
             input = {name: input[name].cast("double") if input[name].type == "bool" else input[name] for name in columns}
         return self.run("graph-load", input=input, columns=columns, **options)
 
     def export(self, columns: str | Sequence[str] | None = None, **options: Any) -> Graph:
         """Writes the ids and some columns, by default all, to ``output`` or the table ``publish``."""
-        return self.run("graph-export", columns=(self.columns if columns is None else columns) or None, **options)
+        return self.run("graph-export", columns=None if columns is None else columns or "id", **options)
 
     def top(self, column: str, count: int = 10, columns: Sequence[str] = (), ascending: bool = False) -> Rows:
         """Any number of vertices with the greatest values in a column, with any further ``columns``. NaN comes last."""
@@ -226,6 +233,25 @@ class Rows(List[tuple]):
 
 def _destination(into: Any, usual: Any, options: dict) -> Any:
     return into or (None if options.get("output") or options.get("publish") else usual)
+
+
+def _with_weights(sets: Any) -> Any:
+    """Sets of seeds need the column ``weight``. It is 1 only if no other column can be meant."""
+    arrow = _arrow.require("pyarrow")
+    others = [each.name for each in sets.schema if each.name.lower() not in ("set", "id") and _staging.holds_numbers(each)]
+    if [name.lower() for name in others] == ["weight"]:
+        return sets.rename_columns(["weight" if name in others else name for name in sets.column_names])
+    if others:
+        raise ValueError(f"the seeds' column {others[0]} may hold their weights; name it weight, or leave it out")
+    return sets.append_column("weight", arrow.repeat(1.0, len(sets)))
+
+
+def _in_order_of_text(columns: Sequence[str], sets: list) -> Sequence[str]:
+    """The job sorts its sets as text, and so puts 10 before 2."""
+    columns = list(columns)
+    if len(columns) != len(sets) or not all(isinstance(each, (int, float)) and each % 1 == 0 for each in sets):
+        return columns
+    return [column for _, column in sorted(zip((str(int(each)) for each in sorted(sets)), columns))]
 
 
 def _named(given: Any) -> list[str]:

@@ -43,6 +43,7 @@ class Job:
         """Returns once the job has succeeded, waiting through any outage of the cluster.
 
         :raises JobFailed: if it failed, or (as ``JobCancelled``) was cancelled
+        :raises OutcomeUnknown: if the cluster has forgotten it
         :raises TimeoutError: if ``timeout`` seconds pass first. The job goes on
         """
         with Progress(self._transport.progress) as progress:
@@ -85,10 +86,17 @@ class Job:
 
     def _polls(self, timeout: float | None) -> Iterator[list[dict]]:
         deadline = math.inf if timeout is None else time.monotonic() + timeout
-        after = "0"
+        after, has_existed = "0", self._submission is not None
         while True:
-            progress = self._read_until(deadline, path_of("jobs", self.name, "events", after=after))
-            self._require_same_job(deadline)
+            try:
+                progress = self._read_until(deadline, path_of("jobs", self.name, "events", after=after))
+                self._require_same_job(deadline)
+            except errors.NotFound:
+                if not has_existed:
+                    raise
+                self._when_stopped()
+                raise errors.OutcomeUnknown(f"the cluster no longer lists {self.name}; how it ended is not known") from None
+            has_existed = True
             yield progress["events"]
             after = progress["after"]
             if progress["state"] in _STOPPED:

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import decimal
 import io
 import random
 import runpy
@@ -93,6 +94,56 @@ class FrameTest(OnCluster):
             self.assertEqual(tessera._staging.table_of(series).to_pydict(), {"id": [5, 6, 7], "weight": [1, 0, 2]})
         for series in (frame[frame.votes != 0].page, pandas.Series([1, 1, 1, 2]).value_counts(), pandas.Series([0, 0, 1]).value_counts()):
             self.assertRaisesRegex(ValueError, "ids or weights", tessera._staging.table_of, series)
+
+    def test_ids_that_became_floats_are_not_taken_for_weights(self):
+        import pandas
+
+        gone = pandas.DataFrame({"id": [7, None, 9], "page": [7, None, 9]}).dropna()
+        self.assertEqual(tessera._staging.table_of(gone["id"]).to_pydict(), {"id": [7, 9]})
+        for series in (gone.page, pandas.Series([7.0, 9.0])):
+            self.assertRaisesRegex(ValueError, "ids or weights", tessera._staging.table_of, series)
+        self.assertRaisesRegex(ValueError, "tolist", self.cluster.graph("any").change, removed=gone.page.rename(None))
+
+    def test_weights_of_any_type_and_name_count(self):
+        import pandas
+
+        graph = self.cluster.graph("weighed").load({"src": [1, 3], "dst": [7, 9]})
+        weights = pandas.Series({7: 3.0, 9: 1.0}, name="weight").rename_axis("id")
+        for series in (weights.map(decimal.Decimal), weights.astype(object), weights.astype("category")):
+            self.assertEqual(tessera._staging.table_of(series).to_pydict(), {"id": [7, 9], "weight": [3, 1]})
+        graph.pagerank(seeds={"set": ["a", "a"], "id": [7, 9], "Weight": [3, 1]}, iterations=0)
+        self.assertEqual(graph.top("pagerank_a", 1), [(7, 0.75)])
+
+    def test_positions_do_not_count_a_named_index(self):
+        import pandas
+
+        links = pandas.DataFrame({"page": [1], "link": [2]}, index=pandas.Index([50], name="edge"))
+        self.assertEqual(sorted(self.cluster.graph("placed").load(links, columns=[0, 1]).to_pandas().id), [1, 2])
+
+    def test_series_with_different_indexes_are_not_joined_by_position(self):
+        import pandas
+
+        columns = {"id": pandas.Series([7, 9]), "spam": pandas.Series([0.9, 0.1]).sort_values()}
+        self.assertRaisesRegex(ValueError, "different indexes", tessera._staging.table_of, columns)
+
+    def test_a_frame_is_staged_at_a_uri_with_an_escape(self):
+        Path("my frames").mkdir()
+        with tessera.Cluster("cluster", staging=Path("my frames").absolute().as_uri()) as cluster:
+            self.assertEqual(cluster.graph("escaped").load({"src": [1], "dst": [2]}).info()["edges"], 1)
+
+    def test_no_column_of_numbers_is_guessed_to_hold_the_ids(self):
+        import pandas
+
+        graph = self.cluster.graph("letters").load({"src": ["a"], "dst": ["b"]}, ids="text")
+        self.assertRaisesRegex(ValueError, "no column id", graph.add_columns, pandas.DataFrame({"clicks": [1], "spam": [0.5]}, index=[2]))
+        self.assertRaisesRegex(ValueError, "no column id", graph.pagerank, seeds=pandas.DataFrame({"weight": [1]}, index=[2]))
+        graph.add_columns(pandas.DataFrame({"clicks": [1], "spam": [0.5]}, index=["b"]))
+        self.assertEqual(graph.top("clicks", 1, columns=["spam"]), [("b", 1, 0.5)])
+
+    def test_numbered_sets_are_named_in_the_order_of_their_numbers(self):
+        graph = self.cluster.graph("numbered").load({"src": [2], "dst": [10]})
+        graph.pagerank(seeds={"set": [2, 10], "id": [2, 10]}, into=["two", "ten"], iterations=0)
+        self.assertEqual(graph.top("two", 1, columns=["ten"]), [(2, 1, 0)])
 
     def test_the_night_equals_a_plain_computation(self):
         import pandas
