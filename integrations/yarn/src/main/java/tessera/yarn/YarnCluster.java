@@ -158,7 +158,7 @@ public final class YarnCluster implements AutoCloseable {
   /**
    * Ends the application, whereupon YARN deletes all that the nodes saved.
    *
-   * @param discard whether to go ahead even if that includes published tables or unfinished jobs
+   * @param discard whether to go ahead even if that includes tables, graphs or unfinished jobs
    */
   public void stop(boolean discard) throws IOException {
     Application application = application();
@@ -212,6 +212,7 @@ public final class YarnCluster implements AutoCloseable {
         }
       }
       client.publishedTables().forEach(table -> saved.add("the published table " + table.name()));
+      client.kept().forEach(graph -> saved.add("the kept graph " + graph.name()));
     } catch (RequestException e) {
       throw new IOException(
           "cannot ask the cluster what it has saved (%s); give --discard to stop it regardless"

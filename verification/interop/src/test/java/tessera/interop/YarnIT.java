@@ -138,7 +138,7 @@ class YarnIT {
 
   @Test
   @Order(5)
-  void downRefusesToDeleteAPublishedTableAndOtherwiseLeavesNothing() throws Exception {
+  void downRefusesToDeleteATableOrAGraphAndOtherwiseLeavesNothing() throws Exception {
     assertThat(failure(tessera("yarn down %s", cluster))).contains("the published table ranks");
     // To another Hadoop cluster's ResourceManager, the application is as unknown as this one.
     Path settings = cluster.resolve("yarn.properties");
@@ -147,6 +147,10 @@ class YarnIT {
     assertThat(failure(tessera("yarn down %s --discard", cluster))).contains("HADOOP_CONF_DIR");
     Files.writeString(settings, real);
     client.dropTable("ranks");
+    Machine.run(
+        tessera("run import --input generated:rmat?links=1K --keep web --cluster %s", cluster));
+    assertThat(failure(tessera("yarn down %s", cluster))).contains("the kept graph web");
+    Machine.run(tessera("graph drop web --cluster %s", cluster));
     Machine.run(tessera("yarn down %s", cluster));
     await().untilAsserted(() -> assertThat(hadoop.containerProcesses()).isEmpty());
     assertThat(cluster).isEmptyDirectory();
