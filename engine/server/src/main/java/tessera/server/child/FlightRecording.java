@@ -23,8 +23,11 @@ final class FlightRecording {
   private FlightRecording() {}
 
   static Map<String, Long> sample(long pid, Duration duration) throws IOException {
-    Path file = Files.createTempFile("tessera-profile", ".jfr");
-    String name = " name=" + file.getFileName();
+    // The recorder replaces a file with one that all may read, so only a directory keeps it
+    // private.
+    Path directory = Files.createTempDirectory("tessera-profile");
+    Path file = directory.resolve("samples.jfr");
+    String name = " name=" + directory.getFileName();
     try {
       jcmd(
           pid,
@@ -38,6 +41,7 @@ final class FlightRecording {
       throw new InterruptedIOException("the worker is stopping");
     } finally {
       Files.deleteIfExists(file);
+      Files.delete(directory);
     }
   }
 
