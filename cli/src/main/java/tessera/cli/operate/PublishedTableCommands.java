@@ -16,6 +16,7 @@ import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.api.Row;
 import tessera.cli.command.Numbers;
+import tessera.cli.command.Terminal;
 import tessera.cli.operate.TableCommand.Subcommand;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
@@ -66,7 +67,7 @@ final class PublishedTableCommands {
         if (column > firstColumn) {
           out.write(' ');
         }
-        out.write(row.getBytes(column));
+        out.write(Terminal.printable(row.getBytes(column)));
       }
       out.write('\n');
     }
