@@ -189,7 +189,7 @@ public final class HttpConnection extends SimpleChannelInboundHandler<HttpObject
   private HttpReply responseTo(HttpRequest headers, byte[] content) {
     try {
       return handler.answer(headers, content);
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | VirtualMachineError e) {
       LoggerFactory.getLogger(HttpConnection.class).error("an HTTP request failed", e);
       return new ApiException(Code.INTERNAL, e.toString()).toResponse();
     }

@@ -29,18 +29,61 @@ final class JsonBody {
       throw ApiException.badRequest("expected a JSON object with the members " + allowed);
     }
     members = element.getAsJsonObject();
-    for (String name : members.keySet()) {
-      if (!allowed.contains(name)) {
-        throw ApiException.badRequest("unknown member \"" + name + "\"; expected " + allowed);
+    members.keySet().forEach(name -> requireAmong(allowed, name));
+  }
+
+  private static void requireAmong(List<String> allowed, String name) {
+    if (!allowed.contains(name)) {
+      throw ApiException.badRequest("unknown member \"" + name + "\"; expected " + allowed);
+    }
+  }
+
+  /** Refuses a body as soon as it is known to be bad, since its tree is many times as large. */
+  private static final class BoundedReader extends JsonReader {
+    private final List<String> allowed;
+    private int depth;
+    private int steps;
+
+    BoundedReader(byte[] body, List<String> allowed) {
+      super(new InputStreamReader(new ByteArrayInputStream(body), UTF_8.newDecoder()));
+      this.allowed = allowed;
+      setStrictness(Strictness.STRICT);
+      setNestingLimit(MAX_DEPTH);
+    }
+
+    @Override
+    public void beginObject() throws IOException {
+      super.beginObject();
+      depth++;
+    }
+
+    @Override
+    public void endObject() throws IOException {
+      super.endObject();
+      depth--;
+    }
+
+    @Override
+    public String nextName() throws IOException {
+      String name = super.nextName();
+      if (depth == 1) {
+        requireAmong(allowed, name);
       }
+      return name;
+    }
+
+    /** Only a jar, which is one value, makes a body longer than the usual limit. */
+    @Override
+    public boolean hasNext() throws IOException {
+      if (++steps > HttpApi.MAX_BODY_BYTES) {
+        throw ApiException.badRequest("the body has too many values");
+      }
+      return super.hasNext();
     }
   }
 
   static JsonBody parse(byte[] body, String... allowed) {
-    JsonReader reader =
-        new JsonReader(new InputStreamReader(new ByteArrayInputStream(body), UTF_8.newDecoder()));
-    reader.setStrictness(Strictness.STRICT);
-    reader.setNestingLimit(MAX_DEPTH);
+    JsonReader reader = new BoundedReader(body, List.of(allowed));
     try {
       JsonElement element = JsonParser.parseReader(reader);
       if (reader.peek() != JsonToken.END_DOCUMENT) {

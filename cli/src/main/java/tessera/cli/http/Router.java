@@ -181,15 +181,15 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
               .formatted(route.role().label(), peer.role().label()));
     }
     route.check(uri.parameters());
-    if (body.length > 0 && !WITH_BODY.contains(route.method() + " " + route.pattern())) {
-      // Only an empty object will do: a drop that ignored a version would take the latest.
-      var _ = JsonBody.parse(body);
-    }
     int cost = route.cost() + body.length / BYTES_PER_COST;
     if (!openRequests.tryAcquire(peer.serial(), cost)) {
       throw new ApiException(Code.BUSY, "these credentials have too many requests in progress");
     }
     try {
+      if (body.length > 0 && !WITH_BODY.contains(route.method() + " " + route.pattern())) {
+        // Only an empty object will do: a drop that ignored a version would take the latest.
+        var _ = JsonBody.parse(body);
+      }
       ApiRequest request =
           new ApiRequest(leader, route.match(path).orElseThrow(), uri.parameters(), body);
       return route.action().apply(request);
