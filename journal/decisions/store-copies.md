@@ -1,6 +1,6 @@
 # Notice, and copies in a store
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing, but for [what waits for the store](confirming-after-the-store.md) and [when a leaver may go](presence-of-copies.md).
 
 **The problem.** Rented machines go many at once. Three of a group of six destroy a checkpoint, and a built partition draws on all of the input. On 16 machines with 17.5B links as URLs, every death after the load had the whole input read again,
 which took 240 s, and the job never ended. SIGTERM was a crash.
@@ -57,6 +57,5 @@ On six workers whose disks were so small that they dropped both rows and built p
 - A loss between the scan and the end of the build still reads the lost workers' splits again, and a loss before the first checkpoint is copied goes back to round 0.
 - A planned move fetches ahead only from workers. What is only in the store is read during the pause.
 - Results stay in the store until the job ends, even those of a plan that was given up.
-- A restored job or table has no store. Copies are listed every minute, but their checksums are checked only when they are read.
 - Records and vectors are read again from the input.
 - Decommissioning ran once on a real YARN with Kerberos, with idle workers. What the master does on either warning is tested without YARN (`WarningsTest`). The chart has met no cluster. No test has a store on HDFS or S3.

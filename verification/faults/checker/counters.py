@@ -19,6 +19,13 @@ class Counters:
         self._times += 1
         self._send(self._times)
 
+    def show_unacknowledged(self, key):
+        """While the store is away, an update of a new key is read but not acknowledged."""
+        status = self._commands.update(key, 1, f"shown-{key}", SECONDS_OF_SILENCE)
+        self._recorder.claim("store", status != 0, "no update is acknowledged without the store")
+        value = self._commands.get(key, 30)
+        self._recorder.claim("store", value == 1, f"a read does not wait for the store: {value}")
+
     def repeat_first_updates(self):
         self._send(1)
 

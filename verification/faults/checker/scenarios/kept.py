@@ -197,7 +197,7 @@ def _outlive_the_graph(setting, cluster, jobs, web):
 
 
 def kept_graph_in_a_store(setting):
-    """Every worker is erased, with a current copy in the store and then with an older one."""
+    """Every worker is erased, also while a job waits for the store."""
     with with_failing_store(setting) as cluster:
         cluster.expect_everyone()
         jobs = Ambush(cluster, setting.files(), setting.seed, strikes=[0])
@@ -211,8 +211,6 @@ def kept_graph_in_a_store(setting):
         for words in column, ("import", *WEB, "--changes", web.new_edges(500)[1]):
             _await_store(jobs)
             _lose_the_result(setting, cluster, jobs, words)
-            back = cluster.commands.run("graph", "rollback", "web")
-            cluster.recorder.claim("store", not back.returncode, f"it goes back: {back.stderr}")
             web.read_columns()
         web.read_links()
 
@@ -224,15 +222,11 @@ def _lose_the_result(setting, cluster, jobs, words):
     # A job whose store is away from the start is refused.
     wait_until(lambda: newer.of("loaded"), 60, 0.002)
     with away(files):
-        following.join()
-        claim("store", newer.done, f"a job does not wait for its store: {newer}")
+        wait_until(lambda: newer.of("kept"), SECONDS_OF_TEMPTATION)
+        claim("store", not newer.of("kept"), f"nothing is kept without the store: {newer}")
+        cluster.commands.run("cancel", newer.name)
         _erase_all(setting, cluster)
-    stale = ("graph", "export", "web", "--columns", "n", "--output", files.location("stale"))
-    command = cluster.commands.start(cluster.logs / "stale.log", *stale, "--name", "stale")
-    wait_until(lambda: command.poll() is not None, SECONDS_OF_TEMPTATION)
-    claim("no-silent-fallback", command.poll() != 0, f"no job reads what {newer.name} replaced")
-    cluster.commands.run("cancel", "stale")
-    command.wait()
+    following.join()
 
 
 def _await_store(jobs):

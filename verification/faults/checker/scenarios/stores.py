@@ -107,22 +107,24 @@ def serving_from_a_store(setting):
 
         _expect_in_store(cluster, "counters", "current")
         with away(files):
-            counters.add()
+            counters.show_unacknowledged(97)
             _take_disks_out(cluster, draw)
         cluster.expect_everyone()
         hold(faults.kill([cluster.leader], draw), 0)
         deadline = now() + SECONDS_OF_TEMPTATION
         while now() < deadline:
             counters.expect_nothing_wrong("no-silent-fallback", "with only an older copy")
+            claim("no-silent-fallback", commands.get(97, 4) in (None, 1), "what was read stays")
             commands.run("resume", "counters", "--detach")
         _put_disks_back(cluster, draw)
         commands.run("resume", "counters", "--detach")
         counters.expect_working("no-silent-fallback", "once the disks are put back")
+        claim("no-silent-fallback", commands.get(97, 30) == 1, "what was read is back too")
 
         _expect_in_store(cluster, "counters", "current")
         copied = [commands.get(key, 10) for key in KEYS]
         with away(files):
-            counters.add()
+            counters.show_unacknowledged(98)
             refused = commands.run("resume", "counters", "--from-store", "--detach").returncode
             claim("no-silent-fallback", refused, "a job that has lost nothing does not go back")
             hold(faults.kill(cluster.workers, draw, "empty"), 0)
@@ -148,7 +150,7 @@ def _counters_without_their_input(setting, cluster, draw):
 
 
 def tables_in_a_store(setting):
-    """A version that was copied survives every worker. One that was not never gives way to it."""
+    """A version survives every worker, and is not published while the store is away."""
     with with_failing_store(setting) as cluster:
         cluster.expect_everyone()
         draw, faults, files = random.Random(setting.seed), Faults(cluster), setting.files()
@@ -177,15 +179,14 @@ def tables_in_a_store(setting):
         events = cluster.logs / "edition-3.events"
         wait_until(lambda: events.exists() and "loaded" in events.read_text(), 60, 0.002)
         with away(files):
-            publishing.join()
-            _take_disks_out(cluster, draw)
-        read_for(SECONDS_OF_TEMPTATION)
-        saved = _saved(cluster, "editions")
-        told = any(each["lost_files"] for each in saved)
-        cluster.recorder.claim("no-silent-fallback", told, f"status shows the loss: {saved}")
-        _put_disks_back(cluster, draw)
+            read_for(SECONDS_OF_TEMPTATION)
+            waited = '"published"' not in events.read_text()
+            cluster.recorder.claim("store", waited, "nothing is published without the store")
+        publishing.join()
+        _take_disks_out(cluster, draw)
+        read_for(15)
         whole = wait_until(editions.export, SECONDS_TO_COPY, 1)
-        cluster.recorder.claim("published-is-saved", whole, "it is whole once the disks are back")
+        cluster.recorder.claim("published-is-saved", whole, "it is whole without any old disk")
 
 
 def _take_disks_out(cluster, draw):

@@ -116,7 +116,7 @@ public final class GraphCommand {
         switch (piece.inStore()) {
           case NO_STORE -> "";
           case CURRENT -> ", in the store";
-          case NOT_YET, OLDER -> ", not yet in the store";
+          case NOT_YET, OLDER, UNKNOWN -> ", not yet in the store";
         };
     String older =
         olderThan(piece, graph)

@@ -77,6 +77,13 @@ public final class RestoreCommand implements Action {
   String checkpoints = "";
 
   @Option(
+      names = "--store",
+      paramLabel = "URI",
+      description =
+          "Where it gets a copy that outlives the workers. By default, the cluster's store.")
+  String store = "";
+
+  @Option(
       names = "--memory",
       paramLabel = "SIZE",
       description = "For a job: its budget on each worker. By default, what it had.")
@@ -112,7 +119,10 @@ public final class RestoreCommand implements Action {
     BackupDirectory directory = TransferOptions.directoryAt(from);
     long id = new SecureRandom().nextLong();
     try (ProtocolClient client = cluster.connect()) {
-      BackupClient backups = transfer.clientFor(directory, client);
+      BackupClient backups =
+          transfer
+              .clientFor(directory, client)
+              .withStore(store.isEmpty() ? cluster.open().store() : TransferOptions.resolve(store));
       BackupDirectory.Stored stored = backups.open();
       if (stored.backup().subject() instanceof BackupContents.Job job) {
         JobSpec spec = job.spec();

@@ -50,7 +50,7 @@ final class JobOptions {
       names = "--store",
       paramLabel = "URI",
       description =
-          "A shared directory, hdfs:// or s3:// that outlives the workers. What the job saves is also copied there, in the background. By default, the cluster's.")
+          "A shared directory, hdfs:// or s3:// that outlives the workers. What the job saves is also copied there. Updates, tables and graphs are confirmed once it has them. By default, the cluster's.")
   String store = "";
 
   @Option(

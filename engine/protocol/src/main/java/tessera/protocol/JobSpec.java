@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import tessera.api.BadInputException;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -176,5 +177,13 @@ public record JobSpec(
         volumes,
         store,
         inferred);
+  }
+
+  /** A job's name becomes part of paths. */
+  public static void requireValidName(String name) {
+    if (!name.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
+      throw new BadInputException(
+          "--name takes letters, digits, dots, dashes and underscores, not \"" + name + "\"");
+    }
   }
 }

@@ -28,7 +28,9 @@ public record Status(
     NO_STORE,
     NOT_YET,
     OLDER,
-    CURRENT
+    CURRENT,
+    /** It had a copy, but no worker can look at it now. */
+    UNKNOWN
   }
 
   /**

@@ -141,7 +141,8 @@ public record Volumes(Map<String, Volume> byDirectory, Map<String, Long> changeT
     return path.replaceFirst("(?s)/[^/]*[*?\\[{].*|/$", "");
   }
 
-  private static Volumes seenAt(String path, Mounts mounts) {
+  /** What a client sees on the way to one path, and mounted within it. */
+  public static Volumes seenAt(String path, Mounts mounts) {
     try {
       String base = beforeGlob(path);
       List<String> deepest = new ArrayList<>(List.of(path));

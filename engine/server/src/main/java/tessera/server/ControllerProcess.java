@@ -54,6 +54,7 @@ public record ControllerProcess(
     cluster.credentials().requireNode();
     StateDirectory state = StateDirectory.lock(directory);
     state.claim(cluster.id(), "controller", name, name);
+    state.refuseIfCopied();
     state.start(cluster.credentials().revoked());
 
     // ZooKeeper and TLS each take a while to load, so they load side by side.

@@ -2,6 +2,7 @@ package tessera.server;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -28,6 +29,7 @@ final class StateDirectory implements Closeable {
   private static final String FORMAT = "2";
   private static final String OWNER = "owner=";
   private static final String STAMP = "node.properties";
+  private static final String LOCATION = "location";
 
   final Path path;
   private final FileChannel lock;
@@ -102,6 +104,28 @@ final class StateDirectory implements Closeable {
       DurableFiles.sync(Objects.requireNonNullElse(path.getParent(), path));
     }
     return name;
+  }
+
+  /**
+   * Refuses a copy of a directory that is still where it was last used. The two would have the same
+   * records, so each would delete the other's files, in shared storage and on the workers.
+   */
+  void refuseIfCopied() throws IOException {
+    Path here = path.toRealPath();
+    Optional<String> last = DurableFiles.readSealed(here.resolve(LOCATION));
+    if (last.equals(Optional.of(here.toUri().toString()))) {
+      return;
+    }
+    Path original = last.map(URI::create).map(Path::of).orElse(here);
+    if (DurableFiles.readSealed(original.resolve(STAMP))
+            .equals(DurableFiles.readSealed(here.resolve(STAMP)))
+        && !Files.isSameFile(original, here)) {
+      throw new BadInputException(
+          ("%s is a copy of %s, and would delete that cluster's files in --checkpoints and --store."
+                  + " If the copy is to replace it, remove or rename the original; for a second cluster, use backup and restore")
+              .formatted(here, original));
+    }
+    DurableFiles.writeSealed(here.resolve(LOCATION), here.toUri().toString());
   }
 
   static Path revokedIn(Path state) {

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.net.cluster.DurableFiles;
@@ -98,6 +99,30 @@ class StateDirectoryTest {
           .hasMessageContaining("belongs to first");
       assertThatThrownBy(() -> state.claim("ours", "controller", "", ""))
           .hasMessageContaining("belongs to first");
+    }
+  }
+
+  @Test
+  void copyIsRefusedUntilItsOriginalIsGone() throws IOException {
+    Path original = directory.resolve("prod");
+    Path copy = Files.createDirectory(directory.resolve("trial"));
+    startOn(original);
+    try (Stream<Path> files = Files.list(original)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(file.getFileName()));
+      }
+    }
+
+    assertThatThrownBy(() -> startOn(copy)).hasMessageContaining("is a copy of");
+    startOn(Files.createSymbolicLink(directory.resolve("link"), original));
+    Files.move(original, directory.resolve("retired"));
+    startOn(copy);
+  }
+
+  private static void startOn(Path path) throws IOException {
+    try (StateDirectory state = StateDirectory.lock(path)) {
+      state.claim("ours", "controller", "controller-0", "controller-0");
+      state.refuseIfCopied();
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,11 +14,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.store.StoreCopy;
 import tessera.protocol.JobState;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
+import tessera.protocol.Volumes;
+import tessera.protocol.Wire;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
@@ -196,7 +200,7 @@ class KeptGraphFaultsTest {
     try (KeptGraphs graphs = withColumns(1, World.SHARED + "/store")) {
       List<Object> before = contentsOf(graphs);
       graphs.runFor(30);
-      graphs.run(CHANGES.get(change));
+      keepAheadOfTheStore(graphs, CHANGES.get(change));
       Request rollback =
           new Request.RollBackKept(
               "web",
@@ -207,6 +211,7 @@ class KeptGraphFaultsTest {
       assertThat(graphs.ask(rollback).toString()).contains("can be read");
 
       graphs.erase(graphs.cluster.workers());
+      graphs.cluster.workers().forEach(Machine::allowSharedWrites);
       Submission reader = graphs.start("export --graph web --columns pr --output stale");
       graphs.runFor(45);
 
@@ -243,6 +248,28 @@ class KeptGraphFaultsTest {
 
       assertThat(contentsOf(graphs)).isEqualTo(before);
     }
+  }
+
+  /** Leaves the records as format 9 could: the new pieces are live, and the store lacks them. */
+  private static void keepAheadOfTheStore(KeptGraphs graphs, String change) {
+    Map<String, byte[]> metadata = graphs.cluster.ensemble().metadata();
+    Map<String, byte[]> before = Map.copyOf(metadata);
+    Submission job = graphs.start(change);
+    graphs.await(() -> !Arrays.equals(metadata.get("kept-inputs"), before.get("kept-inputs")));
+    graphs.cluster.ensemble().depose(0);
+    graphs.cluster.workers().forEach(Machine::refuseSharedWrites);
+    metadata.replaceAll(
+        (key, value) -> {
+          if (!key.startsWith(StoreCopy.KEY) || before.containsKey(key)) {
+            return value;
+          }
+          var made = Wire.decode(StoreCopy.Recorded.class, value);
+          return Wire.encode(
+              StoreCopy.Recorded.class,
+              new StoreCopy.Recorded(
+                  made.dataset(), made.directory(), Optional.empty(), 0, Volumes.NONE, false));
+        });
+    graphs.requireDone(job);
   }
 
   private static Reply transfer(KeptGraphs graphs, Request.OfBackups request) {

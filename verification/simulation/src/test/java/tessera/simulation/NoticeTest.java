@@ -12,6 +12,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Controller;
+import tessera.api.Options;
+import tessera.api.Partitioner;
+import tessera.api.Program;
+import tessera.api.Tables;
 import tessera.core.worker.Departure;
 import tessera.protocol.Message.HandOver;
 import tessera.protocol.Reply;
@@ -177,6 +181,56 @@ class NoticeTest extends CountingCluster {
     world.eventQueue().runFor(5 * SECOND);
 
     assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void hungDiskAmongTheWorkersThatStayStopsNoHandOver(int hung) {
+    publish();
+    List<Machine> leavers = List.copyOf(cluster.workers());
+    IntStream.range(0, 4).forEach(_ -> cluster.addWorker());
+    world.eventQueue().runFor(2 * SECOND);
+    cluster.workers().get(WORKERS + hung).disk().health().stall(100 * SECOND);
+
+    leaveForGood(leavers);
+
+    await(() -> exits.size() == WORKERS);
+    assertThat(exits).containsOnly(HANDED_OVER);
+    assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  @Test
+  void slowLinkCarriesOneCopyOfEverythingFirst() {
+    cluster.offer("count", () -> NoticeTest::writeManyRows);
+    publish();
+    long bytes =
+        ((Reply.Tables) ask(new Request.ListVersions("table"))).tables().getFirst().bytes();
+    List<Machine> leavers = List.copyOf(cluster.workers());
+    IntStream.range(0, 3).forEach(_ -> cluster.addWorker());
+    world.eventQueue().runFor(2 * SECOND);
+    for (Machine leaver : leavers) {
+      // One copy of the table takes 9 s of the 25.
+      leaver.setBandwidth(bytes / WORKERS / 9);
+      leaver.setLongestQueue(60 * SECOND);
+    }
+
+    leaveForGood(leavers);
+    world.eventQueue().runFor(60 * SECOND);
+
+    assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  private static Program writeManyRows(Tables tables, Options options) {
+    var output = tables.output();
+    var write =
+        tables.kernel(
+            "write",
+            partition -> {
+              for (long key = partition.index(); key < 400_000; key += partition.count()) {
+                partition.of(output).add(key).add(Partitioner.mix(key)).endLine();
+              }
+            });
+    return controller -> controller.pass(write);
   }
 
   private void publish() {

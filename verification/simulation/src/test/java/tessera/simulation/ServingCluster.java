@@ -186,6 +186,7 @@ abstract class ServingCluster {
     /** Those of a restored job. */
     String checkpoints = "";
 
+    String store = "";
     boolean unchecked;
 
     /** Replies in place of the cluster's. */
@@ -221,7 +222,7 @@ abstract class ServingCluster {
 
     BackupClient backups() {
       return new BackupClient(
-          new BackupDirectory(process.files(), location), this, Duration.ofMinutes(1));
+          new BackupDirectory(process.files(), location), this, Duration.ofMinutes(1), store);
     }
 
     void run(Scope.Body command) {

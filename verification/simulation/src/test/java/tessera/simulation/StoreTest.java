@@ -19,6 +19,7 @@ import tessera.protocol.Status;
 import tessera.protocol.Status.InStore;
 import tessera.protocol.TableInfo;
 import tessera.protocol.rows.KeyList;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.World;
@@ -109,8 +110,7 @@ class StoreTest extends CountingCluster {
   void publishedTableOutlivesEveryWorkerAndGoesWhenItIsDropped(boolean newLeader) {
     Submission job = submit(counting(0).withArguments(List.of("--publish=table")).withStore(STORE));
     await(() -> job.state() == JobState.DONE);
-    assertThat(saved(TABLE).inStore()).isEqualTo(InStore.NOT_YET);
-    world.eventQueue().runFor(5 * SECOND);
+
     assertThat(saved(TABLE).inStore()).isEqualTo(InStore.CURRENT);
 
     for (int first = 0; first <= WORKERS; first += WORKERS) {
@@ -154,8 +154,8 @@ class StoreTest extends CountingCluster {
     serveOneKey();
     Request goBack = new Request.Resume("job", Optional.empty(), true);
     add(10, "copied");
-    world.eventQueue().runFor(4 * SECOND + SECOND / 2);
-    add(1, "not copied");
+    world.eventQueue().runFor(4 * SECOND);
+    showAnUpdateThatTheStoreLacks();
     assertThat(ask(goBack).toString()).contains("has lost nothing");
 
     replace(cluster.workers());
@@ -179,9 +179,10 @@ class StoreTest extends CountingCluster {
     serveOneKey();
     add(10, "copied");
     world.eventQueue().runFor(4 * SECOND);
-    add(1, "not copied");
+    showAnUpdateThatTheStoreLacks();
     List<Runnable> disks = cluster.workers().stream().map(each -> each.disk().backUp()).toList();
     cluster.workers().forEach(CountingCluster::takeAway);
+    cluster.workers().forEach(Machine::allowSharedWrites);
     cluster.workers().forEach(cluster::start);
     assertThat(failureOf("job")).contains("updates of the last", "--from-store");
     world.eventQueue().runFor(40 * SECOND);
@@ -219,6 +220,45 @@ class StoreTest extends CountingCluster {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"emptied", "cut short", "corrupt"})
+  void tableThatTheStoreHasLostIsCopiedAgain(String harm) {
+    publish();
+    List<String> files = world.shared().filesUnder(STORE);
+    switch (harm) {
+      case "emptied" ->
+          terminal.run(() -> terminal.backups().directory().files().delete(STORE + "/kept"));
+      case "cut short" -> files.forEach(file -> world.shared().put(file, new byte[0]));
+      default -> files.forEach(world.shared()::corrupt);
+    }
+    world.eventQueue().runFor(80 * SECOND);
+    assertThat(saved(TABLE).inStore()).isEqualTo(InStore.CURRENT);
+
+    replace(cluster.workers());
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(saved(TABLE).lostFiles()).isZero();
+  }
+
+  @Test
+  void storeThatCannotBeSeenIsNotCalledCurrent() {
+    publish();
+
+    Runnable bringBack = world.shared().health().takeDown();
+    world.eventQueue().runFor(70 * SECOND);
+    assertThat(saved(TABLE).inStore()).hasToString("UNKNOWN");
+
+    bringBack.run();
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(saved(TABLE).inStore()).isEqualTo(InStore.CURRENT);
+  }
+
+  private void publish() {
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")).withStore(STORE));
+    await(() -> job.state() == JobState.DONE);
+    world.eventQueue().runFor(5 * SECOND);
+  }
+
   private void serveOneKey() {
     cluster.offer(
         "job",
@@ -230,6 +270,18 @@ class StoreTest extends CountingCluster {
     submit(spec(List.of()).withStore(STORE));
     add(100, "first");
     world.eventQueue().runFor(25 * SECOND);
+  }
+
+  /** Its client gives up without an acknowledgement, but a read has shown it. */
+  private void showAnUpdateThatTheStoreLacks() {
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    SimulatedClient impatient = new SimulatedClient(cluster, "impatient", 1000 * SECOND);
+    impatient.ask(
+        callOf("job", new TableRequest.Update(1, 1, new TableRequest.NamedId("not copied"))),
+        _ -> {});
+    world.eventQueue().runFor(SECOND / 2);
+    impatient.machine().kill();
+    assertThat(get("job")).isEqualTo(111);
   }
 
   private void add(long amount, String id) {

@@ -204,19 +204,8 @@ class StripesTest {
   void stripesOfAFailedJobAreRepairedBeforeTwoMoreDisksAreLost(Harm harm) {
     try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
       Cluster cluster = new Cluster(world, DIRECT);
-      JOB.inputs().forEach(world.shared()::put);
       AtomicBoolean broken = new AtomicBoolean();
-      cluster.offer("job", () -> failingWhile(broken));
-      List<String> options = new ArrayList<>(JOB.options());
-      options.addAll(List.of("--output", SingleJobRun.OUTPUT));
-      Submission job =
-          new Submission(
-              cluster,
-              new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 6, 1, "", 6, 0));
-      job.onRound(4, () -> broken.set(job.events().stream().noneMatch(StripesTest::isFailure)));
-      job.submit();
-      world.eventQueue().runUntil(() -> job.state().stopped(), 60 * EventQueue.SECOND);
-      assertThat(job.state()).isEqualTo(JobState.FAILED);
+      Submission job = failAfter(4, cluster, broken);
 
       for (int first : new int[] {0, 2}) {
         cluster.workers().subList(first, first + 2).forEach(worker -> harm.strike(cluster, worker));
@@ -235,6 +224,62 @@ class StripesTest {
               world.shared().filesIn(SingleJobRun.OUTPUT));
       assertThat(ranks(ending)).isEqualTo(CLEAN);
     }
+  }
+
+  @Test
+  void corruptStripesOfTheRightLengthAreReplacedAndSoundOnesAreNot() {
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, DIRECT);
+      cluster.workers().forEach(worker -> worker.setSlowness(10));
+      failAfter(8, cluster, new AtomicBoolean());
+      List<Manifest.SavedFile> sound = recordedFiles(cluster);
+      world.eventQueue().runFor(30 * EventQueue.SECOND);
+      assertThat(recordedFiles(cluster)).isEqualTo(sound).allMatch(Manifest.SavedFile::isStriped);
+
+      // Another stripe of each file, and of the last the parity.
+      for (int holder = 1; holder < 6; holder++) {
+        Manifest.SavedFile file = sound.get(holder);
+        for (Machine worker : cluster.workers()) {
+          if (cluster.nameOf(worker).equals(file.holders().get(holder))) {
+            worker.disk().filesUnder(Cluster.STATE).stream()
+                .filter(path -> path.endsWith(file.name().fileName()))
+                .forEach(worker.disk()::corrupt);
+          }
+        }
+      }
+      cluster.workers().forEach(Machine::kill);
+      cluster.workers().forEach(cluster::start);
+      world.eventQueue().runFor(30 * EventQueue.SECOND);
+
+      assertThat(recordedFiles(cluster))
+          .contains(sound.getFirst())
+          .doesNotContainAnyElementsOf(sound.subList(1, 6));
+    }
+  }
+
+  private static List<Manifest.SavedFile> recordedFiles(Cluster cluster) {
+    return cluster.ensemble().metadata().entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith("checkpoint-"))
+        .flatMap(entry -> Wire.decode(Manifest.class, entry.getValue()).files().stream())
+        .toList();
+  }
+
+  private static Submission failAfter(int round, Cluster cluster, AtomicBoolean broken) {
+    World world = cluster.world();
+    JOB.inputs().forEach(world.shared()::put);
+
+    cluster.offer("job", () -> failingWhile(broken));
+    List<String> options = new ArrayList<>(JOB.options());
+    options.addAll(List.of("--output", SingleJobRun.OUTPUT));
+    Submission job =
+        new Submission(
+            cluster,
+            new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 6, 1, "", 6, 0));
+    job.onRound(round, () -> broken.set(job.events().stream().noneMatch(StripesTest::isFailure)));
+    job.submit();
+    world.eventQueue().runUntil(() -> job.state().stopped(), 60 * EventQueue.SECOND);
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+    return job;
   }
 
   private static boolean isFailure(Event event) {

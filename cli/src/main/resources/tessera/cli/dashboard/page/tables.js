@@ -41,7 +41,7 @@ export function showPublished(tables) {
     html('tr', {}, ['Name', 'From job'].map(name => html('th', {}, name)), ['Version', 'Rows', 'Size', 'Copies'].map(name => number(name, 'th'))));
 }
 
-const IN_STORE = { no_store: '–', not_yet: 'not yet', older: 'an older version', current: 'yes' };
+const IN_STORE = { no_store: '–', not_yet: 'not yet', older: 'an older version', current: 'yes', unknown: 'unknown' };
 
 export function showGraphs(graphs) {
   const row = (name, about, piece) => [

@@ -40,9 +40,19 @@ import tessera.protocol.Wire;
  * replace a backup, and the client has seen every data file in the store before it reports success.
  *
  * @param timeout how long there may be no progress before a problem makes the command fail
+ * @param store the {@code --store} of what is restored, or empty
  */
-public record BackupClient(BackupDirectory directory, Session session, Duration timeout) {
+public record BackupClient(
+    BackupDirectory directory, Session session, Duration timeout, String store) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  public BackupClient(BackupDirectory directory, Session session, Duration timeout) {
+    this(directory, session, timeout, "");
+  }
+
+  public BackupClient withStore(String other) {
+    return new BackupClient(directory, session, timeout, other);
+  }
 
   /** The cluster and the passing of time, as a client sees them. */
   public interface Session {
@@ -191,7 +201,8 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
   }
 
   /** Returns once the table is published, or the graph is kept, under the name. */
-  public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite) {
+  public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite)
+      throws IOException {
     PublishedInput.requireValidName(name);
     new Poller(id, restore(id, name, stored, overwrite, Optional.empty(), false), () -> {}).await();
   }
@@ -200,20 +211,23 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
   public void restoreJob(long id, String name, BackupDirectory.Stored stored, JobSettings settings)
       throws IOException {
     BackupContents.Job job = (BackupContents.Job) stored.backup().subject();
+    JobSpec.requireValidName(name);
     JobSpec old = job.spec();
     JobSpec spec =
         new JobSpec(
-            name,
-            id,
-            old.code(),
-            settings.jar.orElse(old.jar()),
-            settings.arguments.orElse(old.arguments()),
-            settings.arguments.isPresent() ? settings.directory : old.directory(),
-            settings.minWorkers,
-            old.checkpointEvery(),
-            settings.checkpoints,
-            old.partitions(),
-            settings.memoryBytes.orElse(old.memoryBytes()));
+                name,
+                id,
+                old.code(),
+                settings.jar.orElse(old.jar()),
+                settings.arguments.orElse(old.arguments()),
+                settings.arguments.isPresent() ? settings.directory : old.directory(),
+                settings.minWorkers,
+                old.checkpointEvery(),
+                settings.checkpoints,
+                old.partitions(),
+                settings.memoryBytes.orElse(old.memoryBytes()))
+            .plusInferred(settings.arguments.isPresent() ? List.of() : old.inferred())
+            .withStore(store);
     boolean mustCompare =
         !Arrays.equals(old.jar(), spec.jar())
             && stored.backup().data().isPresent()
@@ -297,9 +311,11 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       BackupDirectory.Stored stored,
       boolean overwrite,
       Optional<byte[]> formerJar,
-      boolean unchecked) {
+      boolean unchecked)
+      throws IOException {
     byte[] backup = Wire.encode(BackupContents.class, stored.backup());
     String location = directory.dataLocation(stored.id());
+    Volumes volumes = Volumes.seenAt(store, directory.files().mounts());
     return () -> {
       int offset = 0;
       for (; backup.length - offset > PART_BYTES; offset += PART_BYTES) {
@@ -311,7 +327,8 @@ public record BackupClient(BackupDirectory directory, Session session, Duration 
       }
       byte[] rest = Arrays.copyOfRange(backup, offset, backup.length);
       return session.ask(
-          new Request.Restore(id, name, location, offset, rest, overwrite, formerJar, unchecked));
+          new Request.Restore(
+              id, name, location, offset, rest, overwrite, formerJar, unchecked, store, volumes));
     };
   }
 

@@ -1,6 +1,7 @@
 package tessera.core.backup;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,9 +59,35 @@ public record BackupDirectory(FileStore files, String location) {
     }
   }
 
+  /**
+   * Strays are found first: a backup that is being completed has its manifest before it looks like
+   * one.
+   */
   private boolean holdsMoreThanDataOf(long id) throws IOException {
+    List<String> strays = strays(id);
+    return othersThan(id).stream().anyMatch(other -> !strays.contains(other));
+  }
+
+  private List<String> othersThan(long id) throws IOException {
     return files.list(location).stream()
-        .anyMatch(entry -> !dataLocation(id).equals(location + "/" + entry.name()));
+        .map(entry -> location + "/" + entry.name())
+        .filter(other -> !other.equals(dataLocation(id)))
+        .toList();
+  }
+
+  /**
+   * The data directories without their marker. On an object store, the last uploads for a command
+   * that was killed bring its directory back after it has been deleted.
+   */
+  private List<String> strays(long id) throws IOException {
+    List<String> strays = new ArrayList<>();
+    for (String other : othersThan(id)) {
+      if (other.substring(location.length()).matches("/data-[0-9a-f]{1,16}")
+          && files.list(other).stream().allMatch(DatasetDirectory::isCheckpointFile)) {
+        strays.add(other);
+      }
+    }
+    return strays;
   }
 
   /** Removes what an unfinished backup has written. */
@@ -77,11 +104,14 @@ public record BackupDirectory(FileStore files, String location) {
   /** Completes the backup. It may be repeated. */
   void commit(Stored stored) throws IOException {
     checkSizes(stored);
-    files.delete(dataLocation(stored.id) + STARTED);
+    for (String stray : strays(stored.id)) {
+      new DatasetDirectory(files, stray).remove();
+    }
     var named = stored.backup.manifest().files().stream().map(Manifest.SavedFile::name).toList();
     new DatasetDirectory(files, dataLocation(stored.id)).sweep(Long.MAX_VALUE, named);
     VersionedFile manifest = new VersionedFile(Term.FORMAT, Wire.encode(Stored.class, stored));
     files.write(location + "/" + MANIFEST, manifest.encode(SIGNATURE));
+    files.delete(dataLocation(stored.id) + STARTED);
   }
 
   /** Reads the manifest, and checks that every data file is there and has the right size. */

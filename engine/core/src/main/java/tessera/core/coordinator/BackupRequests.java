@@ -36,6 +36,9 @@ import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest;
 import tessera.core.store.PathCheck;
 import tessera.core.store.Store;
+import tessera.core.store.StoreCopy;
+import tessera.core.store.StoreDirectories;
+import tessera.core.store.StoreLayout;
 import tessera.core.store.Transfer;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
@@ -48,6 +51,7 @@ import tessera.protocol.Request;
 import tessera.protocol.Request.BackUp.Kind;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.TableInfo;
+import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
@@ -77,12 +81,16 @@ final class BackupRequests {
   private static final long MAX_KEPT_BYTES = 64 << 20;
   private static final int IDLE_TICKS = 60 * Ticks.PER_SECOND;
 
+  /** A backup whose client is silent for this long writes nothing: its directory may be deleted. */
+  private static final int UNATTENDED_TICKS = 5 * Ticks.PER_SECOND;
+
   /** Between a restored job's admissions while a store is down. Polls then show the reason. */
   private static final int OUTAGE_TICKS = 5 * Ticks.PER_SECOND;
 
   private final Term term;
   private final TickClock clock;
   private final Store store;
+  private final StoreDirectories directories;
   private final Catalog catalog;
   private final HealthLedger health;
 
@@ -95,6 +103,7 @@ final class BackupRequests {
       Term term,
       TickClock clock,
       Store store,
+      StoreDirectories directories,
       Catalog catalog,
       HealthLedger health,
       Jobs jobs,
@@ -102,6 +111,7 @@ final class BackupRequests {
     this.term = term;
     this.clock = clock;
     this.store = store;
+    this.directories = directories;
     this.catalog = catalog;
     this.health = health;
 
@@ -160,7 +170,11 @@ final class BackupRequests {
     if (request instanceof Request.PollTransfer && transfer.isCopying()) {
       transfer.advance();
     }
-    client.accept(transfer.outcome.orElseGet(transfer::progress));
+    client.accept(
+        transfer
+            .outcome
+            .filter(_ -> transfer.awaitedCopy().isEmpty())
+            .orElseGet(transfer::progress));
   }
 
   void tick() {
@@ -169,6 +183,9 @@ final class BackupRequests {
       if (!transfer.writing && clock.now() - transfer.polledTick > IDLE_TICKS) {
         transfer.release();
         transfers.values().remove(transfer);
+      } else if (transfer instanceof Export
+          && clock.now() - transfer.polledTick > UNATTENDED_TICKS) {
+        transfer.copies.pause();
       } else if (transfer.isCopying()) {
         transfer.copies.tick();
       }
@@ -218,6 +235,11 @@ final class BackupRequests {
     }
 
     Optional<Request.BackUp> again() {
+      return Optional.empty();
+    }
+
+    /** The copy in a store that must be made before the client hears of success. */
+    Optional<StoreCopy> awaitedCopy() {
       return Optional.empty();
     }
 
@@ -446,6 +468,9 @@ final class BackupRequests {
     private long nextAdmissionTick;
     private final Optional<PathCheck> pathCheck;
 
+    /** Present once the store of a table or a graph has been made ready. */
+    private Optional<Volumes> storeVolumes = Optional.empty();
+
     Import(Request.Restore request, byte[] encoded) {
       this.request = request;
       BackupContents whole = Wire.decode(BackupContents.class, encoded);
@@ -500,6 +525,7 @@ final class BackupRequests {
           case BackupContents.Table table ->
               copies
                   .result(dataset.id())
+                  .filter(this::copyToStore)
                   .ifPresent(
                       saved ->
                           record(
@@ -509,6 +535,7 @@ final class BackupRequests {
           case BackupContents.Graph graph ->
               copies
                   .result(dataset.id())
+                  .filter(this::copyToStore)
                   .ifPresent(
                       saved ->
                           record(
@@ -517,6 +544,45 @@ final class BackupRequests {
                                       request.name(), graph.pieces(), saved, changes)));
         }
       }
+    }
+
+    /** Returns whether the table or graph may be recorded: its store has it, or it has none. */
+    private boolean copyToStore(Manifest saved) {
+      if (request.store().isEmpty()) {
+        return true;
+      }
+      String directory = new StoreLayout(request.store(), origin()).kept(dataset.id());
+      if (storeVolumes.isPresent()) {
+        return dataset.copyTo(directory, storeVolumes.get(), saved).covers(saved.id());
+      }
+      nextAdmissionTick = Long.MAX_VALUE;
+      outage = "waiting for the store";
+      directories.makeParentOf(
+          directory,
+          request.volumes(),
+          made -> {
+            storeVolumes = Optional.of(made);
+            outage = "";
+            nextAdmissionTick = 0;
+          },
+          problem -> {
+            outage = "waiting for the store: " + problem;
+            nextAdmissionTick = clock.now() + OUTAGE_TICKS;
+          });
+      return false;
+    }
+
+    /** A job is recorded first, perhaps by an earlier leader. */
+    @Override
+    Optional<StoreCopy> awaitedCopy() {
+      Optional<Dataset> restored =
+          outcome.isEmpty()
+              ? Optional.of(dataset)
+              : jobs.named(request.name())
+                  .filter(job -> job.metadata().spec().submission() == request.id())
+                  .map(JobRun::dataset)
+                  .filter(its -> its.recorded().isPresent());
+      return restored.flatMap(Dataset::storeCopy).filter(copy -> !copy.covers(0));
     }
 
     /** A directory on a network file system lies under no bare mount point, and needs none. */
@@ -586,6 +652,7 @@ final class BackupRequests {
     @Override
     String problem() {
       return lackOfWorkers()
+          .or(() -> awaitedCopy().filter(StoreCopy::isStalled).map(StoreCopy::describeWait))
           .or(() -> pathCheck.flatMap(PathCheck::problem))
           .orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
     }

@@ -27,6 +27,7 @@ import tessera.core.spi.Environment;
 import tessera.core.store.Membership;
 import tessera.core.store.Store;
 import tessera.core.store.StoreCopy;
+import tessera.core.store.StoreDirectories;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.core.upgrade.StoreUpgrade;
@@ -118,7 +119,9 @@ final class Leader {
         new Drains(
             term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
     notices = new Notices(health, jobs, store);
-    backups = new BackupRequests(term, clock, store, catalog, health, jobs, submissions);
+    var directories = new StoreDirectories(environment);
+    backups =
+        new BackupRequests(term, clock, store, directories, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
     resultChecks = new ResultChecks(environment, catalog.results);
@@ -146,7 +149,11 @@ final class Leader {
       drains.inherit();
       store.inheritCopies(
           term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class).values(),
-          this::recordStoreCopy);
+          this::recordStoreCopy,
+          directories,
+          worker ->
+              node.peers.send(
+                  worker.address(), new Message.HeartbeatProbe(environment.network().address())));
       catalog.inherit();
       jobs.inherit();
       store.inherit(

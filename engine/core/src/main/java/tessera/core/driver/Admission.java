@@ -229,12 +229,7 @@ public record Admission(Environment environment) {
   }
 
   private Declarations declare(JobSpec spec, Arguments arguments) {
-    if (!spec.name().matches("[A-Za-z0-9][A-Za-z0-9._-]{0,99}")) {
-      throw new BadInputException(
-          "--name takes letters, digits, dots, dashes and underscores, not \""
-              + spec.name()
-              + "\"");
-    }
+    JobSpec.requireValidName(spec.name());
     if (spec.partitions() < 0
         || spec.partitions() > 1 << 16
         || spec.checkpointEvery() < JobSpec.AUTOMATIC) {

@@ -56,7 +56,7 @@ public final class Permissions {
   }
 
   /** Only a served table's requests are understood here. Any other service may change anything. */
-  private static boolean onlyReads(Request.Call call) {
+  public static boolean onlyReads(Request.Call call) {
     return call.service().startsWith(ServedTable.serviceName(""))
         && call.requests().stream().allMatch(Permissions::isRead);
   }

@@ -58,24 +58,39 @@ final class CopyScheduler {
    */
   private static final int TOP_UP_PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** A worker shows no progress while it copies from its own disk, or syncs. */
+  private static final int DISK_BYTES_PER_TICK = 50_000_000 / Ticks.PER_SECOND;
+
   private static final int MAX_DOUBLINGS = 5;
 
   /**
    * A worker has a queue for each kind, so that clients wait for no repair, nor that for a backup.
+   * It has those for each {@linkplain FileCopier.Task#storage storage}, so that one which is silent
+   * holds up no other.
    */
   enum Kind {
-    TOP_UP(16, Ticks.PER_SECOND),
-    REPAIR(16, 10 * Ticks.PER_SECOND),
-    TRANSFER(4, 2 * Ticks.PER_SECOND),
+    TOP_UP("top-up", 16, Ticks.PER_SECOND),
+    /** A repair that must end within the grace of a worker that has given notice. */
+    HAND_OVER("hand-over", 16, Ticks.PER_SECOND),
+    REPAIR("replicate", 16, 10 * Ticks.PER_SECOND),
+    TRANSFER("transfer", 4, 2 * Ticks.PER_SECOND),
+    /** A transfer to a store, for which clients of a serving job wait. */
+    CONFIRMATION("confirm", 4, Ticks.PER_SECOND),
     /** {@link SharedFiles} limits and repeats these itself. */
-    INSPECTION(Integer.MAX_VALUE, 0);
+    INSPECTION("inspect", Integer.MAX_VALUE, 0);
 
+    final String lane;
     final int tasksPerWorker;
     final int retryTicks;
 
-    Kind(int tasksPerWorker, int retryTicks) {
+    Kind(String lane, int tasksPerWorker, int retryTicks) {
+      this.lane = lane;
       this.tasksPerWorker = tasksPerWorker;
       this.retryTicks = retryTicks;
+    }
+
+    boolean isTransfer() {
+      return this == TRANSFER || this == CONFIRMATION;
     }
   }
 
@@ -86,7 +101,7 @@ final class CopyScheduler {
   private record Task(
       ReplicaTask message, long bytes, Consumer<ReplicaReport> done, Runnable lost) {}
 
-  private record QueueKey(Member worker, Kind kind) {}
+  private record QueueKey(Kind kind, String storage) {}
 
   private static final class Queue {
     final Map<Long, Task> tasks = new TreeMap<>();
@@ -95,12 +110,17 @@ final class CopyScheduler {
     long bytes() {
       return tasks.values().stream().mapToLong(Task::bytes).sum();
     }
+
+    /** Those of the task that the worker is on. */
+    long firstBytes() {
+      return tasks.values().stream().limit(1).mapToLong(Task::bytes).sum();
+    }
   }
 
   final int partBytes;
 
   private final Store store;
-  private final Map<QueueKey, Queue> queues = new LinkedHashMap<>();
+  private final Map<Member, Map<QueueKey, Queue>> queues = new LinkedHashMap<>();
 
   CopyScheduler(Store store, int partBytes) {
     this.store = store;
@@ -109,16 +129,15 @@ final class CopyScheduler {
   }
 
   List<ReplicaTask> tasksFor(Member worker) {
-    return Stream.of(Kind.values())
-        .flatMap(kind -> queueOf(worker, kind).tasks.values().stream())
+    return queuesOf(worker).values().stream()
+        .flatMap(queue -> queue.tasks.values().stream())
         .map(Task::message)
         .toList();
   }
 
   /** Takes a result. Those of withdrawn tasks, and repeats, are ignored. */
   void received(Member worker, ReplicaReport report) {
-    for (Kind kind : Kind.values()) {
-      Queue queue = queueOf(worker, kind);
+    for (Queue queue : List.copyOf(queuesOf(worker).values())) {
       Task task = queue.tasks.get(report.task());
       if (task != null) {
         queue.progressTick = store.clock.now();
@@ -132,26 +151,35 @@ final class CopyScheduler {
 
   /** Ends the tasks of workers that hang or are dead. One that was only paused may soon be back. */
   void tick() {
-    for (QueueKey key : List.copyOf(queues.keySet())) {
-      Queue queue = queueOf(key.worker, key.kind);
-      if (!store.failureDetector.isAlive(key.worker)) {
-        queues.remove(key);
-        List.copyOf(queue.tasks.values()).forEach(task -> task.lost.run());
-        continue;
-      }
-      long limit = TASK_TICKS + queue.bytes() / BYTES_PER_TICK;
-      if (store.clock.now() - queue.progressTick > limit) {
-        for (long task : List.copyOf(queue.tasks.keySet())) {
-          received(key.worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));
-        }
+    for (Member worker : List.copyOf(queues.keySet())) {
+      queuesOf(worker).values().removeIf(queue -> queue.tasks.isEmpty());
+      List<Queue> its = List.copyOf(queuesOf(worker).values());
+      if (store.failureDetector.isAlive(worker)) {
+        its.forEach(queue -> endIfHung(worker, queue));
+      } else {
+        queues.remove(worker);
+        its.forEach(queue -> List.copyOf(queue.tasks.values()).forEach(task -> task.lost.run()));
       }
     }
+  }
+
+  private void endIfHung(Member worker, Queue queue) {
+    if (store.clock.now() - queue.progressTick > TASK_TICKS + queue.bytes() / BYTES_PER_TICK) {
+      for (long task : List.copyOf(queue.tasks.keySet())) {
+        received(worker, new ReplicaReport(task, Outcome.FAILED, "it took too long"));
+      }
+    }
+  }
+
+  boolean hasTasks(Member worker, Kind kind) {
+    return queuesOf(worker).entrySet().stream()
+        .anyMatch(each -> each.getKey().kind == kind && !each.getValue().tasks.isEmpty());
   }
 
   /** Has a holder compare its copy with the checksums. Returns false if it is too busy. */
   boolean verify(
       Member holder, long dataset, Source source, Consumer<ReplicaReport> done, Runnable lost) {
-    if (isBusy(holder, Kind.REPAIR)) {
+    if (isBusy(holder, new QueueKey(Kind.REPAIR, ""))) {
       return false;
     }
     submit(holder, Kind.REPAIR, new FileCopier.Verify(dataset, source), source.bytes(), done, lost);
@@ -187,22 +215,29 @@ final class CopyScheduler {
       long bytes,
       Consumer<ReplicaReport> done,
       Runnable lost) {
-    Queue queue = queueOf(worker, kind);
+    Queue queue = queueOf(worker, new QueueKey(kind, work.storage()));
     if (queue.tasks.isEmpty()) {
       queue.progressTick = store.clock.now();
     }
     long id = store.nextStamp();
     ReplicaTask message = new ReplicaTask(id, Wire.encode(FileCopier.Task.class, work));
     queue.tasks.put(id, new Task(message, bytes, done, lost));
+    if (kind == Kind.CONFIRMATION) {
+      store.askForHeartbeat.accept(worker);
+    }
     return () -> queue.tasks.remove(id);
   }
 
-  private boolean isBusy(Member worker, Kind kind) {
-    return queueOf(worker, kind).tasks.size() >= kind.tasksPerWorker;
+  private boolean isBusy(Member worker, QueueKey key) {
+    return queueOf(worker, key).tasks.size() >= key.kind.tasksPerWorker;
   }
 
-  private Queue queueOf(Member worker, Kind kind) {
-    return queues.computeIfAbsent(new QueueKey(worker, kind), _ -> new Queue());
+  private Queue queueOf(Member worker, QueueKey key) {
+    return queuesOf(worker).computeIfAbsent(key, _ -> new Queue());
+  }
+
+  private Map<QueueKey, Queue> queuesOf(Member worker) {
+    return queues.computeIfAbsent(worker, _ -> new LinkedHashMap<>());
   }
 
   /** A file to be made of the sources' segments, laid end to end. */
@@ -210,7 +245,8 @@ final class CopyScheduler {
     private final Place from;
     private final List<Source> sources;
     private final Place to;
-    private final Kind kind;
+    final Kind kind;
+    private final QueueKey queueKey;
     final long bytes;
 
     /** Runs when a target has answered, and when an attempt has been abandoned. */
@@ -235,6 +271,7 @@ final class CopyScheduler {
 
     Copy(Kind kind, Place from, List<Source> sources, Place to, Consumer<Copy> onChange) {
       this.kind = kind;
+      queueKey = new QueueKey(kind, FileCopier.Copy.storageOf(from, to));
       this.from = from;
       this.sources = sources;
       this.to = to;
@@ -257,9 +294,10 @@ final class CopyScheduler {
                   .allMatch(each -> store.isStaying(each) && store.copyCount.canHold(each)))) {
         abandon();
       }
-      if (kind == Kind.TOP_UP && isLate() && hasAlternative(candidates)) {
+      List<Member> late = lateTargets();
+      if (!late.isEmpty() && hasAlternativeTo(late)) {
         lateAttempts++;
-        unanswered.forEach(this::blame);
+        late.forEach(this::blame);
         abandon();
       }
       if (!isWaiting() || store.clock.now() < notBeforeTick) {
@@ -275,7 +313,7 @@ final class CopyScheduler {
         choice.addAll(more);
         List<Member> chosen = ReplicaSet.spreadOut(bestFirst(choice), each -> each, wanted);
         if (isEnough.test(chosen)) {
-          if (chosen.stream().noneMatch(each -> isBusy(each, kind))) {
+          if (chosen.stream().noneMatch(each -> isBusy(each, queueKey))) {
             begin(chosen);
           }
           return;
@@ -292,7 +330,7 @@ final class CopyScheduler {
               .filter(store.copyCount::canHold)
               .sorted(
                   Comparator.comparingInt(this::doubt)
-                      .thenComparingLong(each -> queueOf(each, kind).bytes()))
+                      .thenComparingLong(each -> queueOf(each, queueKey).bytes()))
               .toList();
       return Stream.of(
               ranked.stream().filter(each -> !store.health.isLeaving(each)).limit(1),
@@ -322,15 +360,30 @@ final class CopyScheduler {
           + (store.health.isLeaving(worker) ? 2 : 0);
     }
 
-    private boolean isLate() {
-      long patience = TOP_UP_PATIENCE_TICKS + bytes / BYTES_PER_TICK;
-      return !unanswered.isEmpty()
-          && store.clock.now() - begunTick > patience << Math.min(lateAttempts, MAX_DOUBLINGS);
+    private List<Member> lateTargets() {
+      return switch (kind) {
+        case TOP_UP ->
+            isLate(begunTick, bytes / BYTES_PER_TICK) ? List.copyOf(unanswered) : List.of();
+        case HAND_OVER ->
+            unanswered.stream()
+                .filter(
+                    each ->
+                        isLate(
+                            Math.max(begunTick, queueOf(each, queueKey).progressTick),
+                            queueOf(each, queueKey).firstBytes() / DISK_BYTES_PER_TICK))
+                .toList();
+        case REPAIR, TRANSFER, CONFIRMATION, INSPECTION -> List.of();
+      };
     }
 
-    private boolean hasAlternative(List<Member> candidates) {
-      int worst = unanswered.stream().mapToInt(this::doubt).max().orElseThrow();
-      return candidates.stream()
+    private boolean isLate(long sinceTick, long extraTicks) {
+      return store.clock.now() - sinceTick
+          > (TOP_UP_PATIENCE_TICKS + extraTicks) << Math.min(lateAttempts, MAX_DOUBLINGS);
+    }
+
+    private boolean hasAlternativeTo(List<Member> late) {
+      int worst = late.stream().mapToInt(this::doubt).max().orElseThrow();
+      return store.staying().stream()
           .anyMatch(each -> !targets.contains(each) && doubt(each) <= worst + 1);
     }
 
@@ -410,12 +463,12 @@ final class CopyScheduler {
       SavedFile file = sources.getFirst().file();
       List<String> full = fullHolders();
       long group = full.stream().mapToLong(String::hashCode).sum();
-      boolean byGroup = kind != Kind.TRANSFER && !file.isStriped();
+      boolean byGroup = !kind.isTransfer() && !file.isStriped();
       return candidates.stream()
           .sorted(
               Comparator.comparing(store.health::isLeaving)
                   .thenComparing(each -> !full.contains(each.name()))
-                  .thenComparingLong(each -> byGroup ? 0 : queueOf(each, kind).bytes())
+                  .thenComparingLong(each -> byGroup ? 0 : queueOf(each, queueKey).bytes())
                   .thenComparingLong(each -> Partitioner.mix(group + each.name().hashCode())))
           .toList();
     }
@@ -432,7 +485,15 @@ final class CopyScheduler {
           .filter(worker -> involved.contains(worker.name()))
           .forEach(worker -> addresses.put(worker.name(), worker.address()));
       FileCopier.Task work =
-          new FileCopier.Copy(from, sources, to, name, addresses, partBytes, kind == Kind.TOP_UP);
+          new FileCopier.Copy(
+              from,
+              sources,
+              to,
+              name,
+              addresses,
+              partBytes,
+              kind != Kind.REPAIR && kind != Kind.TRANSFER,
+              kind.lane);
       targets.forEach(target -> assign(target, work));
     }
 
@@ -467,7 +528,7 @@ final class CopyScheduler {
       }
       if (report.outcome() == Outcome.UNREADABLE) {
         failedReads++;
-      } else if (kind != Kind.TRANSFER) {
+      } else if (!kind.isTransfer()) {
         // A transfer's failure may be that of the shared storage.
         store.health.copyFailed(target);
       }

@@ -18,6 +18,7 @@ import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Status;
+import tessera.protocol.Volumes;
 
 /**
  * One directory of saved files on the workers, and the rule for deleting them. Runs on the event
@@ -71,6 +72,9 @@ public final class Dataset {
     /** Some file cannot be read at all. An owner that still has its data should save it again. */
     default void filesAreLost() {}
 
+    /** A manifest has been recorded, or a copy of one in the store. */
+    default void copiesChanged() {}
+
     /** Has the dataset {@link #record} a manifest with these files in place of their sources. */
     void relocate(List<Manifest.Relocation> relocations);
   }
@@ -83,6 +87,7 @@ public final class Dataset {
   private final long id;
   private Optional<Owner> owner = Optional.empty();
   private boolean dropped;
+  private Optional<Manifest> staged = Optional.empty();
   private Optional<Manifest> recorded = Optional.empty();
 
   /** In the order of their writes. An empty one erases the manifest. */
@@ -121,12 +126,50 @@ public final class Dataset {
    * Has all that is recorded from now on copied to a directory in a store, under later leaders too,
    * until the dataset is dropped. The directory's parent must exist.
    */
-  public void copyTo(String directory) {
+  public void copyTo(String directory, Volumes volumes) {
     if (storeCopy.isEmpty() && !dropped) {
-      var empty = new StoreCopy.Recorded(id, directory, Optional.empty(), 0);
+      Volumes above = volumes.only(Volumes.upFrom(directory)::contains);
+      var empty = new StoreCopy.Recorded(id, directory, Optional.empty(), 0, above, false);
       store.copyRecords.write(id, Optional.of(empty), () -> {});
       storeCopy = Optional.of(new StoreCopy(store, this, empty));
     }
+  }
+
+  /** The same for a staged dataset, beginning with the manifest that it is to be adopted with. */
+  public StoreCopy copyTo(String directory, Volumes volumes, Manifest durable) {
+    staged = Optional.of(durable);
+    copyTo(directory, volumes);
+    return storeCopy.orElseThrow();
+  }
+
+  /** What a copy in a store is to follow, if anything. */
+  Optional<Manifest> toCopy() {
+    return owner.isEmpty() && !dropped ? staged : ownerForRepair().flatMap(_ -> recorded);
+  }
+
+  /**
+   * Whether an update in the recorded manifest with this id may be confirmed: the store has it, or
+   * there is none and every recorded file has all its copies. Those that lack one are repaired at
+   * once.
+   */
+  public boolean secure(long manifest) {
+    if (storeCopy.isPresent()) {
+      return storeCopy.get().covers(manifest);
+    }
+    CopyCount.Census census = repair.census();
+    int needed = store.copyCount.needed();
+    boolean hasAllCopies =
+        recorded.stream()
+            .flatMap(each -> each.files().stream())
+            .allMatch(file -> file.isShared() || census.readable(file) >= needed);
+    if (!hasAllCopies) {
+      repairNow(List.of());
+    }
+    return hasAllCopies;
+  }
+
+  void copiesChanged() {
+    owner.ifPresent(Owner::copiesChanged);
   }
 
   public Optional<StoreCopy> storeCopy() {
@@ -207,8 +250,9 @@ public final class Dataset {
   /** The oldest such write is durable. */
   public void committed() {
     recorded = recording.remove();
-    storeCopy.ifPresent(each -> recorded.ifPresent(each::committed));
+    storeCopy.ifPresent(StoreCopy::committed);
     releaseUnneeded();
+    copiesChanged();
   }
 
   /** Keeps files that are being kept now, until the returned action is run. */
@@ -354,7 +398,7 @@ public final class Dataset {
    * copy.
    */
   Stream<String> lastHolders() {
-    if (storeCopy.filter(StoreCopy::isCurrent).isPresent()) {
+    if (storeCopy.filter(copy -> copy.isCurrentSince(store.noticeTick)).isPresent()) {
       return Stream.empty();
     }
     CopyCount.Census census = repair.census();
@@ -382,6 +426,11 @@ public final class Dataset {
   void releaseUnneeded() {
     deletableBefore = writingFrom.orElseGet(store::nextStamp);
     index = null;
+  }
+
+  /** Whether it keeps a file on the worker. */
+  public boolean needs(Member worker) {
+    return !neededFrom(worker.name()).isEmpty();
   }
 
   List<SavedFileName> neededFrom(String holder) {

@@ -116,7 +116,7 @@ public record DatasetDirectory(FileStore files, String location) {
     return !entry.directory() && entry.name().matches("[0-9a-f]{64}-[0-9a-f]{1,16}\\.jar");
   }
 
-  private static boolean isCheckpointFile(FileStore.Entry entry) {
+  public static boolean isCheckpointFile(FileStore.Entry entry) {
     return !entry.directory() && SavedFileName.parse(entry.name()).isPresent();
   }
 

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +35,12 @@ import tessera.protocol.spi.Scheduler;
  */
 public final class FileCopier {
   /** What the leader asks for. */
-  public sealed interface Task {}
+  public sealed interface Task {
+    /** Names the shared storage that it uses; empty if it uses none. */
+    default String storage() {
+      return "";
+    }
+  }
 
   /**
    * A directory of checkpoint files: one in shared storage, or else a dataset's on the workers.
@@ -74,7 +80,8 @@ public final class FileCopier {
    * Makes one file of the sources' segments, laid end to end.
    *
    * @param addresses of the sources' live holders, and of others that can relay a read
-   * @param urgent whether a checkpoint or a publication is waiting for it
+   * @param urgent whether a checkpoint, a publication or a leaving worker is waiting for it
+   * @param lane the name of its queue
    */
   public record Copy(
       Place from,
@@ -83,14 +90,39 @@ public final class FileCopier {
       SavedFileName name,
       Map<String, String> addresses,
       int partBytes,
-      boolean urgent)
-      implements Task {}
+      boolean urgent,
+      String lane)
+      implements Task {
+    boolean handsOver() {
+      return lane.equals(CopyScheduler.Kind.HAND_OVER.lane);
+    }
 
-  /** Compares this worker's copy of a file with its checksums. */
+    static String storageOf(Place from, Place to) {
+      return Stream.of(from, to)
+          .filter(Place::isShared)
+          .map(place -> StoreLayout.storeOf(place.shared) + "/")
+          .collect(Collectors.joining(" "));
+    }
+
+    @Override
+    public String storage() {
+      return storageOf(from, to);
+    }
+  }
+
+  /**
+   * Compares this worker's copy of a file with its checksums. For a striped file, a report of
+   * success has {@link StripeSums} in place of a problem.
+   */
   public record Verify(long dataset, Source source) implements Task {}
 
   /** Looks at a job's directory in shared storage, for a leader that cannot. */
   public record Inspect(String location, Inspection inspection) implements Task {
+    @Override
+    public String storage() {
+      return StoreLayout.storeOf(location) + "/";
+    }
+
     /** The report's problem is the bad files' names. Empty if the worker could not look. */
     static Optional<List<SavedFileName>> badFilesIn(ReplicaReport report) {
       Stream<String> names = report.problem().lines();
@@ -100,19 +132,20 @@ public final class FileCopier {
     }
   }
 
+  /** Tasks wait only for others of their kind that use the same storage. */
+  private record Lane(String name, int slots, String storage) {}
+
   /** A checkpoint waits for a listing, which must not wait for a sweep, a scrub or another job. */
   private static final int INSPECTIONS_AT_ONCE = 16;
+
+  /** More workers may leave than stay, and their links should not stand idle. */
+  private static final int HAND_OVERS_AT_ONCE = 3;
 
   private final WorkerStore store;
   private final String self;
   private final Scope scope;
-  private final TaskQueue repairs;
-
-  /** Apart from repairs, which must not wait for a backup's store. */
-  private final TaskQueue transfers;
-
-  private final TaskQueue topUps;
-  private final TaskQueue inspections;
+  private final Runnable heartbeat;
+  private final Map<Lane, TaskQueue> queues = new HashMap<>();
 
   private final Map<Long, ReplicaReport> reports = new TreeMap<>();
 
@@ -125,14 +158,12 @@ public final class FileCopier {
   private volatile Set<Long> wanted = Set.of();
   private long latestTask;
 
-  public FileCopier(Scheduler scheduler, WorkerStore store, String self) {
+  /** {@code heartbeat} sends the {@link #reports} now. */
+  public FileCopier(Scheduler scheduler, WorkerStore store, String self, Runnable heartbeat) {
     this.store = store;
     this.self = self;
     scope = new Scope(scheduler, _ -> {});
-    repairs = new TaskQueue(scope, "replicate", 1);
-    transfers = new TaskQueue(scope, "transfer", 1);
-    topUps = new TaskQueue(scope, "top-up", 1);
-    inspections = new TaskQueue(scope, "inspect", INSPECTIONS_AT_ONCE);
+    this.heartbeat = heartbeat;
   }
 
   /** Takes the leader's list of open tasks. None is run twice, which would truncate its copy. */
@@ -141,22 +172,25 @@ public final class FileCopier {
     leader = new SavedFileReader.ThroughLeader(directive.leader(), leader.onlyWayTo());
     wanted = tasks.stream().map(ReplicaTask::id).collect(Collectors.toSet());
     reports.keySet().retainAll(wanted);
+    queues.values().removeIf(TaskQueue::isIdle);
     long begunUpTo = latestTask;
     for (ReplicaTask task : tasks) {
       if (task.id() > begunUpTo) {
         latestTask = Math.max(latestTask, task.id());
         Task work = Wire.decode(Task.class, task.work());
-        queueFor(work).add(_ -> runIfWanted(task.id(), work));
+        queues
+            .computeIfAbsent(laneOf(work), lane -> new TaskQueue(scope, lane.name, lane.slots))
+            .add(_ -> runIfWanted(task.id(), work));
       }
     }
   }
 
-  private TaskQueue queueFor(Task work) {
+  private static Lane laneOf(Task work) {
+    String storage = work.storage();
     return switch (work) {
-      case Copy copy when copy.urgent -> topUps;
-      case Copy copy when copy.from.isShared() || copy.to.isShared() -> transfers;
-      case Copy _, Verify _ -> repairs;
-      case Inspect _ -> inspections;
+      case Copy copy -> new Lane(copy.lane, copy.handsOver() ? HAND_OVERS_AT_ONCE : 1, storage);
+      case Verify _ -> new Lane(CopyScheduler.Kind.REPAIR.lane, 1, storage);
+      case Inspect _ -> new Lane(CopyScheduler.Kind.INSPECTION.lane, INSPECTIONS_AT_ONCE, storage);
     };
   }
 
@@ -172,7 +206,14 @@ public final class FileCopier {
 
   private void runIfWanted(long id, Task task) {
     if (wanted.contains(id)) {
-      scope.post(report -> reports.put(id, report), run(id, task));
+      scope.post(
+          report -> {
+            reports.put(id, report);
+            if (task instanceof Copy copy && copy.urgent && copy.to.isShared()) {
+              heartbeat.run();
+            }
+          },
+          run(id, task));
     }
   }
 
@@ -181,7 +222,7 @@ public final class FileCopier {
     try {
       return switch (task) {
         case Copy copy -> copy(id, copy);
-        case Verify verify -> report(id, verify(verify));
+        case Verify verify -> verify(id, verify);
         case Inspect inspect -> report(id, inspect(inspect));
       };
     } catch (IOException | RuntimeException | LinkageError e) {
@@ -200,8 +241,11 @@ public final class FileCopier {
     DatasetDirectory to = store.directoryAt(work.to);
     SavedFileReader reader =
         SavedFileReader.outsideAnEpoch(scope, store, work.from, self, work.addresses, leader);
-    if (work.urgent) {
+    if (work.urgent && !work.to.isShared()) {
       reader.pace(() -> advanced.set(id));
+    }
+    if (work.handsOver()) {
+      reader.spreadByFile();
     }
     // A shared directory must exist, or a path that is not shared would silently take the file.
     if (!work.to.isShared()) {
@@ -214,12 +258,12 @@ public final class FileCopier {
     try (FileStore.Writer file = to.files().createIrreplaceable(to.locationOf(work.name))) {
       for (Source source : work.sources) {
         for (Manifest.Segment segment : source.segments) {
-          if (work.urgent && !wanted.contains(id)) {
-            // Its next attempt is waiting behind it.
-            return new ReplicaReport(id, Outcome.FAILED, "it was withdrawn");
-          }
           SegmentSearch search = new SegmentSearch(reader, source.file, segment);
-          if (!append(search, work.partBytes, file)) {
+          boolean found = wanted.contains(id) && append(id, search, work.partBytes, file);
+          if (!wanted.contains(id)) {
+            // Others are waiting behind it, and its directory may have been deleted.
+            return new ReplicaReport(id, Outcome.FAILED, "it was withdrawn");
+          } else if (!found) {
             return new ReplicaReport(
                 id,
                 Outcome.UNREADABLE,
@@ -234,13 +278,13 @@ public final class FileCopier {
     return report(id, Optional.empty());
   }
 
-  /** Returns whether all of the segment was found. */
-  private static boolean append(SegmentSearch whole, int partBytes, OutputStream file)
+  /** Returns whether all of the segment was found, and is still wanted. */
+  private boolean append(long id, SegmentSearch whole, int partBytes, OutputStream file)
       throws IOException {
     Optional<List<SegmentSearch>> parts = whole.split(partBytes);
     for (SegmentSearch part : parts.orElse(List.of())) {
       Optional<InputStream> bytes = part.find();
-      if (bytes.isEmpty()) {
+      if (bytes.isEmpty() || !wanted.contains(id)) {
         return false;
       }
       bytes.get().transferTo(file);
@@ -257,25 +301,23 @@ public final class FileCopier {
         .filter(names -> !names.isEmpty());
   }
 
-  /** Returns what is wrong. A stripe has no checksum of its own, so only its length is checked. */
-  private Optional<String> verify(Verify work) {
-
+  private ReplicaReport verify(long id, Verify work) {
     Manifest.SavedFile savedFile = work.source.file;
     int stripe = savedFile.stripeOf(self);
     try (FileStore.Reader file = store.onDisk(work.dataset).open(savedFile.name())) {
-      boolean intact = true;
       if (stripe >= 0) {
-        long bytes = savedFile.stripes().stripeBytes(stripe, savedFile.bytes());
-        intact = bytes == 0 || file.read(bytes - 1, new byte[1], 0, 1) == 1;
-      } else {
-        byte[] buffer = new byte[Payload.CAPACITY];
-        for (Manifest.Segment segment : work.source.segments) {
-          intact &= segment.isIntactIn(file, buffer);
+        return new ReplicaReport(id, Outcome.DONE, StripeSums.ofStripe(savedFile, stripe, file));
+      }
+      byte[] buffer = new byte[Payload.CAPACITY];
+      for (Manifest.Segment segment : work.source.segments) {
+        if (!segment.isIntactIn(file, buffer)) {
+          return report(id, Optional.of("its copy is corrupt"));
         }
       }
-      return intact ? Optional.empty() : Optional.of("its copy is corrupt");
+      return new ReplicaReport(
+          id, Outcome.DONE, savedFile.isStriped() ? StripeSums.ofFullCopy(savedFile, file) : "");
     } catch (IOException | UncheckedIOException e) {
-      return Optional.of(e.toString());
+      return report(id, Optional.of(e.toString()));
     }
   }
 }

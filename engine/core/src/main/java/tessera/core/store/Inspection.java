@@ -3,6 +3,7 @@ package tessera.core.store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.spi.FileStore;
@@ -54,8 +55,11 @@ public sealed interface Inspection {
     }
   }
 
-  /** A {@link Sweep} of a {@link StoreCopy}'s directory, which it makes if need be. */
-  record Upkeep(Message.Retention retention) implements Inspection {
+  /**
+   * A {@link Sweep} and a {@link Listing} of a {@link StoreCopy}'s directory, which it makes if
+   * need be.
+   */
+  record Upkeep(Message.Retention retention, List<ExpectedFile> expected) implements Inspection {
     @Override
     public int size() {
       return retention.keep().size();
@@ -66,14 +70,19 @@ public sealed interface Inspection {
       FileStore files = directory.files();
       String location = directory.location();
       if (files.describe(location).isEmpty()) {
-        String parent = location.substring(0, location.lastIndexOf('/'));
+        String parent = StoreLayout.parentOf(location);
         if (new DatasetDirectory(files, parent).mayLackItsMount()) {
-          throw new IOException("cannot see " + parent + "; mount it on every worker");
+          throw new IOException(
+              "cannot see " + parent + "; mount it on every worker, or make it again");
         }
         files.makeDirectory(location);
         files.tryMakePrivate(location);
       }
-      return new Sweep(retention).findBad(directory);
+      return Stream.concat(
+              new Sweep(retention).findBad(directory).stream(),
+              directory.missingOrShort(expected).stream())
+          .distinct()
+          .toList();
     }
   }
 

@@ -62,6 +62,8 @@ final class Repair implements CopyCount.Findings {
   private enum Condition {
     SUSPECTED,
     VERIFYING,
+    /** A stripe that has been read, and is yet to be compared with the full copy. */
+    SUMMED,
     INTACT,
     /** Its holder did not finish the check. */
     UNANSWERED,
@@ -72,6 +74,9 @@ final class Repair implements CopyCount.Findings {
   private final HealthLedger health;
   private final Dataset dataset;
   private final Map<Replica, Condition> conditions = new HashMap<>();
+
+  /** The {@link StripeSums} that holders have reported. */
+  private final Map<Replica, String> stripeSums = new HashMap<>();
 
   private final Set<SavedFileName> missingShared = new HashSet<>();
 
@@ -126,7 +131,7 @@ final class Repair implements CopyCount.Findings {
       case null -> store.mayHaveRestartedSince(holder, file) ? Presence.UNKNOWN : Presence.PRESENT;
       case INTACT -> Presence.PRESENT;
       case BAD -> Presence.ABSENT;
-      case SUSPECTED, VERIFYING, UNANSWERED -> Presence.UNKNOWN;
+      case SUSPECTED, VERIFYING, SUMMED, UNANSWERED -> Presence.UNKNOWN;
     };
   }
 
@@ -154,7 +159,8 @@ final class Repair implements CopyCount.Findings {
 
   void suspect(Member holder, SavedFileName file) {
     Replica replica = new Replica(holder, file);
-    if (conditions.getOrDefault(replica, Condition.INTACT) == Condition.INTACT) {
+    Condition known = conditions.getOrDefault(replica, Condition.INTACT);
+    if (known == Condition.INTACT || known == Condition.SUMMED) {
       conditions.put(replica, Condition.SUSPECTED);
       changed = true;
     }
@@ -226,6 +232,7 @@ final class Repair implements CopyCount.Findings {
           .keySet()
           .removeIf(
               each -> !dataset.keeps(each.file) || !store.failureDetector.isAlive(each.holder));
+      stripeSums.keySet().retainAll(conditions.keySet());
       List<Manifest.Relocation> finished = new ArrayList<>();
       due.forEach(file -> advanceCopy(file).ifPresent(finished::add));
       if (finished.isEmpty()) {
@@ -300,11 +307,19 @@ final class Repair implements CopyCount.Findings {
     private Optional<Manifest.Relocation> advanceCopy(SavedFile file) {
       Optional<List<Source>> stored = inStore(file);
       List<Segment> replaced = stored.isPresent() ? sourceOf(file).segments() : List.of();
-      if (!replaced.equals(fromStore.getOrDefault(file.name(), List.of()))) {
+      var kind =
+          census.awaitsHandOver(file) ? CopyScheduler.Kind.HAND_OVER : CopyScheduler.Kind.REPAIR;
+      Copy earlier = copies.get(file.name());
+      boolean turnsUrgent =
+          earlier != null
+              && earlier.kind != kind
+              && kind == CopyScheduler.Kind.HAND_OVER
+              && !earlier.isDurable();
+      if (turnsUrgent || !replaced.equals(fromStore.getOrDefault(file.name(), List.of()))) {
         fromStore.put(file.name(), replaced);
         Optional.ofNullable(copies.remove(file.name())).ifPresent(Copy::abandon);
       }
-      Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(file, stored));
+      Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(kind, file, stored));
       int sound = census.sound(file);
       // A drained worker's copy is kept until the repair is recorded, so it still protects the
       // file.
@@ -350,7 +365,7 @@ final class Repair implements CopyCount.Findings {
     private Optional<List<Source>> inStore(SavedFile file) {
       if (dataset.storeCopy.isEmpty() || owner.isRecomputable() || census.readable(file) > 0) {
         return Optional.empty();
-      } else if (!file.isShared() && !dataset.storeCopy.get().isCurrent()) {
+      } else if (!file.isShared() && !dataset.storeCopy.get().lacksNothing()) {
         // The rest can come only from disks that are put back, and those would delete this file.
         return Optional.empty();
       }
@@ -367,12 +382,12 @@ final class Repair implements CopyCount.Findings {
       return Optional.of(sources);
     }
 
-    private Copy newCopy(SavedFile file, Optional<List<Source>> stored) {
+    private Copy newCopy(CopyScheduler.Kind kind, SavedFile file, Optional<List<Source>> stored) {
       Place disks = new Place(dataset.id(), "");
       Copy copy =
           store.scheduler
           .new Copy(
-              CopyScheduler.Kind.REPAIR,
+              kind,
               stored
                   .flatMap(_ -> dataset.storeCopy)
                   .map(it -> new Place(0, it.directory()))
@@ -393,6 +408,9 @@ final class Repair implements CopyCount.Findings {
       for (Member holder : census.liveHolders(file)) {
         Replica replica = new Replica(holder, file.name());
         Condition known = conditions.get(replica);
+        if (known == Condition.SUMMED) {
+          compareWithFullCopy(file, replica);
+        }
         boolean due =
             known == null
                 ? atRest
@@ -404,10 +422,28 @@ final class Repair implements CopyCount.Findings {
                 holder,
                 dataset.id(),
                 sourceOf(file),
-                report -> verified(replica, report),
+                report -> verified(replica, file.stripeOf(holder.name()) >= 0, report),
                 () -> conditions.remove(replica))) {
           conditions.put(replica, Condition.VERIFYING);
         }
+      }
+    }
+
+    /** Without a full copy the file is repaired, which reads the stripes against its checksums. */
+    private void compareWithFullCopy(SavedFile file, Replica stripe) {
+      Replica full = new Replica(census.liveHolders(file).getFirst(), file.name());
+      if (file.stripeOf(full.holder.name()) >= 0) {
+        return;
+      }
+      String expected = stripeSums.get(full);
+      if (expected == null) {
+        suspect(full.holder, file.name());
+      } else if (StripeSums.agree(
+          expected, file.stripeOf(stripe.holder.name()), stripeSums.getOrDefault(stripe, ""))) {
+        conditions.put(stripe, Condition.INTACT);
+      } else {
+        LOG.warn("{} has a corrupt stripe of {}", stripe.holder.name(), file.name().fileName());
+        missingFrom(stripe.holder, file.name());
       }
     }
 
@@ -430,16 +466,18 @@ final class Repair implements CopyCount.Findings {
     }
   }
 
-  private void verified(Replica replica, ReplicaReport report) {
+  private void verified(Replica replica, boolean isStripe, ReplicaReport report) {
     changed = true;
     Condition found =
         switch (report.outcome()) {
-          case DONE -> Condition.INTACT;
+          case DONE -> isStripe ? Condition.SUMMED : Condition.INTACT;
           case UNREADABLE, MISSING -> Condition.BAD;
           case FAILED, ADVANCED, DISK_UNREADABLE -> Condition.UNANSWERED;
         };
     conditions.replace(replica, Condition.VERIFYING, found);
-    if (found != Condition.INTACT) {
+    if (report.outcome() == ReplicaReport.Outcome.DONE) {
+      stripeSums.put(replica, report.problem());
+    } else {
       String file = replica.file.fileName();
       LOG.warn("{} cannot read the file {}: {}", replica.holder.name(), file, report.problem());
     }

@@ -84,6 +84,7 @@ public final class SavedFileReader {
   private volatile boolean ownDiskIsSlow;
   private volatile boolean hasFetched;
   private boolean paced;
+  private boolean spreadsByFile;
   private Runnable onChunk = () -> {};
   private int fetchesAhead = FETCHES_AHEAD;
 
@@ -139,12 +140,24 @@ public final class SavedFileReader {
     fetchesAhead = 1;
   }
 
+  /**
+   * For files that have one reader each: those that were written together are read from different
+   * holders.
+   */
+  void spreadByFile() {
+    spreadsByFile = true;
+  }
+
   /** The file's holders, in the order in which to try them. */
   List<String> bestFirst(Manifest.SavedFile savedFile) {
     List<String> places = new ArrayList<>(savedFile.places());
     if (!savedFile.isStriped()) {
       // Readers spread over the copies, but one's own is best.
-      Collections.rotate(places, reader.self);
+      Collections.rotate(
+          places,
+          spreadsByFile
+              ? Math.floorMod(savedFile.name().checkpoint(), places.size())
+              : reader.self);
       places.sort(Comparator.comparing(holder -> !isSelf(holder)));
     }
     // A holder that was left out of the epoch is likely to be slow, or hard to reach.

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.core.health.FailureDetector;
@@ -26,6 +27,7 @@ import tessera.protocol.Message;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Status;
+import tessera.protocol.Volumes;
 
 /**
  * All saved files, as one leader knows them: the {@link Dataset} of each job, of each version of a
@@ -39,7 +41,7 @@ public final class Store {
   /** Long enough for a worker to restart, or to find a new leader. */
   static final int GRACE_TICKS = 10 * Ticks.PER_SECOND;
 
-  private static final int SCRUB_TICKS = 24 * 3600 * Ticks.PER_SECOND;
+  static final int SCRUB_TICKS = 24 * 3600 * Ticks.PER_SECOND;
 
   private static final int MOST_REMOVERS = 5;
 
@@ -51,6 +53,12 @@ public final class Store {
   final Membership membership = new Membership();
 
   StoreCopy.Records copyRecords = (_, _, _) -> {};
+  BiConsumer<String, Volumes> remakeParent = (_, _) -> {};
+  Consumer<Member> askForHeartbeat = _ -> {};
+
+  /** The last tick at which no worker had given notice. */
+  long noticeTick;
+
   private final LongSupplier stamps;
   private final Map<Long, Dataset> datasets = new TreeMap<>();
 
@@ -118,9 +126,19 @@ public final class Store {
     membership.inherit(recorded.orElseGet(this::holders), clock.now());
   }
 
-  /** Takes over the copies in stores, before the recorded datasets get their owners. */
-  public void inheritCopies(Collection<StoreCopy.Recorded> recorded, StoreCopy.Records records) {
+  /**
+   * Takes over the copies in stores, before the recorded datasets get their owners.
+   *
+   * @param askForHeartbeat has a worker fetch its tasks now
+   */
+  public void inheritCopies(
+      Collection<StoreCopy.Recorded> recorded,
+      StoreCopy.Records records,
+      StoreDirectories directories,
+      Consumer<Member> askForHeartbeat) {
     copyRecords = records;
+    remakeParent = directories::remakeParentOf;
+    this.askForHeartbeat = askForHeartbeat;
     for (StoreCopy.Recorded each : recorded) {
       Dataset dataset = dataset(each.dataset());
       dataset.storeCopy = Optional.of(new StoreCopy(this, dataset, each));
@@ -147,6 +165,7 @@ public final class Store {
 
   public void tick() {
     anyHasNotice = !health.withNotice().isEmpty();
+    noticeTick = anyHasNotice ? noticeTick : clock.now();
     updateMembership();
     membership.tick();
     recordMembershipIfDue();
@@ -179,6 +198,7 @@ public final class Store {
   /** Takes all the reports of one heartbeat. */
   public void received(Member worker, List<ReplicaReport> reports) {
     boolean unreadable = false;
+    boolean hadConfirmation = scheduler.hasTasks(worker, CopyScheduler.Kind.CONFIRMATION);
     for (ReplicaReport report : reports) {
       switch (report.outcome()) {
         case MISSING ->
@@ -187,6 +207,11 @@ public final class Store {
         case DISK_UNREADABLE -> unreadable = true;
         case DONE, UNREADABLE, ADVANCED, FAILED -> scheduler.received(worker, report);
       }
+    }
+    if (hadConfirmation && !reports.isEmpty()) {
+      List.copyOf(datasets.values()).stream()
+          .filter(Dataset::hasWriters)
+          .forEach(dataset -> dataset.storeCopy.ifPresent(StoreCopy::advance));
     }
     if (copyCount.setUnreadable(worker, unreadable)) {
       reviewSoon();
@@ -255,9 +280,16 @@ public final class Store {
   /** In words, the user of some dataset that needs a file on the worker. */
   public Optional<String> whoNeeds(Member worker) {
     return datasets.values().stream()
-        .filter(dataset -> !dataset.neededFrom(worker.name()).isEmpty())
+        .filter(dataset -> dataset.needs(worker))
         .map(Dataset::user)
         .findFirst();
+  }
+
+  /** The live workers that are being drained; none if no worker could take their place. */
+  public List<Member> drainedForOthers() {
+    return staying().isEmpty()
+        ? List.of()
+        : failureDetector.workers().stream().filter(health::isDrained).toList();
   }
 
   /** New files are about to be counted, perhaps before the tick that would record their workers. */

@@ -10,20 +10,20 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
 import tessera.core.task.Ticks;
-import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.SavedFileName;
+import tessera.protocol.Since;
 import tessera.protocol.Status;
+import tessera.protocol.Volumes;
 
 /**
  * The copy of one {@link Dataset} in a {@code --store}, which outlives the workers. It follows the
- * recorded manifest in the background, and nothing waits for it. Runs on the event loop.
+ * recorded manifest, or that of a staged dataset. What cannot be computed again is confirmed only
+ * once the copy {@linkplain #covers covers} it. Runs on the event loop.
  *
  * <pre>
  * idle --another manifest is recorded--> copying --its segments are all there--> recording --> idle
@@ -38,20 +38,24 @@ public final class StoreCopy {
   /** With a dataset's id, the key of its {@link Recorded} in the metadata store. */
   public static final String KEY = "store-copy-";
 
-  private static final Logger LOG = LoggerFactory.getLogger(StoreCopy.class);
-  private static final int UPKEEP_TICKS = 60 * Ticks.PER_SECOND;
-  private static final int RETRY_TICKS = 2 * Ticks.PER_SECOND;
-
-  /** A serving job saves many times a second, and every file in a store costs a request. */
-  private static final int SERVING_PAUSE_TICKS = 10 * Ticks.PER_SECOND;
+  /** After this long without a new copy, those who need not wait for the store stop waiting. */
+  private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
   /**
    * What the metadata store holds.
    *
    * @param copy a manifest whose files are all in the directory
    * @param atNanos the owner's {@linkplain Dataset.Owner#ageNanos age} when that was its latest
+   * @param volumes those on the way to the store
+   * @param complete whether no client has been answered from a later manifest than the copy
    */
-  public record Recorded(long dataset, String directory, Optional<Manifest> copy, long atNanos) {}
+  public record Recorded(
+      long dataset,
+      String directory,
+      Optional<Manifest> copy,
+      long atNanos,
+      @Since(10) Volumes volumes,
+      @Since(10) boolean complete) {}
 
   /** Writes or erases a dataset's record, in order with all other writes. */
   @FunctionalInterface
@@ -72,21 +76,26 @@ public final class StoreCopy {
   /** Where the latest record has each segment, by its place on the workers. */
   private final Map<Segment, Segment> copied = new HashMap<>();
 
-  private final Set<SavedFileName> missing = new HashSet<>();
+  private final StoreUpkeep upkeep;
   private Optional<Manifest> lastAligned = Optional.empty();
   private Optional<Pass> pass = Optional.empty();
-  private boolean hasDirectory;
-  private boolean unreachable;
-  private boolean inspecting;
+  private boolean removing;
   private boolean removed;
-  private long upkeepTick;
-  private long passTick;
-  private int turn;
+  private long removalTick;
+
+  /** When a pass last ended, or none was needed. */
+  private long caughtUpTick;
+
+  /** No client has been answered from a later manifest than this, unless the copy covered it. */
+  private long revealed;
 
   StoreCopy(Store store, Dataset dataset, Recorded recorded) {
     this.store = store;
     this.dataset = dataset;
     records.add(recorded);
+    upkeep = new StoreUpkeep(store, dataset, this);
+    caughtUpTick = store.clock.now();
+    revealed = recorded.complete ? 0 : store.nextStamp();
   }
 
   public String directory() {
@@ -95,10 +104,15 @@ public final class StoreCopy {
 
   /** The latest copy, unless it is known to have lost a file. */
   public Optional<Manifest> manifest() {
-    return records
-        .getLast()
-        .copy
-        .filter(copy -> copy.files().stream().noneMatch(file -> missing.contains(file.name())));
+    return lastCopy().filter(this::isWhole);
+  }
+
+  Optional<Manifest> lastCopy() {
+    return records.getLast().copy;
+  }
+
+  private boolean isWhole(Manifest manifest) {
+    return manifest.files().stream().noneMatch(file -> upkeep.isBad(file.name()));
   }
 
   /** The owner's age when the {@link #manifest} was its latest manifest. */
@@ -106,16 +120,66 @@ public final class StoreCopy {
     return records.getLast().atNanos;
   }
 
-  /** Whether the recorded manifest would survive the loss of every worker. */
+  /** Whether the recorded manifest is known to survive the loss of every worker. */
   public boolean isCurrent() {
+    return lacksNothing() && !upkeep.isUnreachable();
+  }
+
+  /** Whether it had all of the recorded manifest when it was last seen. */
+  public boolean lacksNothing() {
     return records.size() == 1 && dataset.recorded().filter(this::isCopied).isPresent();
   }
 
+  /**
+   * Whether it is current by a listing that began no earlier than this. If not, one soon begins.
+   */
+  boolean isCurrentSince(long tick) {
+    if (!upkeep.wasSeenSince(tick)) {
+      upkeep.listSoon();
+    }
+    return isCurrent() && upkeep.wasSeenSince(tick);
+  }
+
+  /** Whether it has the manifest with this id or a later one, under any later leader too. */
+  public boolean covers(long id) {
+    return records.getFirst().copy.filter(copy -> copy.id() >= id && isWhole(copy)).isPresent();
+  }
+
+  /** Whether going back to the {@link #manifest} would undo nothing that a client has been told. */
+  public boolean hasAllConfirmed() {
+    return lacksNothing() || (records.getLast().complete && manifest().isPresent());
+  }
+
+  /** Whether it is behind, and has been for longer than a sound store takes. */
+  public boolean isOverdue() {
+    return store.clock.now() - caughtUpTick > PATIENCE_TICKS;
+  }
+
+  /**
+   * Gives up {@link #hasAllConfirmed} until it covers a manifest. Returns whether that is durable,
+   * so that clients may be shown what the manifest holds.
+   */
+  public boolean reveal(long id) {
+    revealed = Math.max(revealed, id);
+    Recorded last = records.getLast();
+    if (last.complete && !isComplete(last.copy)) {
+      record(last.copy, last.atNanos);
+    }
+    return records.stream().noneMatch(Recorded::complete);
+  }
+
+  private boolean isComplete(Optional<Manifest> copy) {
+    long latest = dataset.latest().map(Manifest::id).orElse(0L);
+    return copy.filter(each -> each.id() >= Math.min(revealed, latest)).isPresent();
+  }
+
   Status.InStore state() {
-    boolean hasAny = manifest().isPresent() && records.getFirst().copy.isPresent();
-    return isCurrent()
-        ? Status.InStore.CURRENT
-        : hasAny ? Status.InStore.OLDER : Status.InStore.NOT_YET;
+    if (manifest().isEmpty() || records.getFirst().copy.isEmpty()) {
+      return Status.InStore.NOT_YET;
+    } else if (upkeep.isUnreachable()) {
+      return Status.InStore.UNKNOWN;
+    }
+    return lacksNothing() ? Status.InStore.CURRENT : Status.InStore.OLDER;
   }
 
   private boolean isCopied(Manifest manifest) {
@@ -124,9 +188,19 @@ public final class StoreCopy {
 
   /** What holds the copy up, or empty. */
   public String problem() {
-    return unreachable
+    return upkeep.isUnreachable()
         ? "the workers cannot use " + directory() + "; the leader's log says why"
         : pass.map(each -> each.transfer.problem()).orElse("");
+  }
+
+  /** For whatever is waiting for it. */
+  public String describeWait() {
+    return "waiting for the store" + (problem().isEmpty() ? "" : ": " + problem());
+  }
+
+  /** Whether it is overdue, and not merely for its size. */
+  public boolean isStalled() {
+    return isOverdue() && (!upkeep.hasDirectory() || !problem().isEmpty());
   }
 
   /** Those that are, or may become, the recorded copy. */
@@ -153,7 +227,7 @@ public final class StoreCopy {
 
   /** Where the store has a segment of the latest manifest. */
   Optional<Segment> find(Segment segment) {
-    return Optional.ofNullable(copied.get(segment)).filter(at -> !missing.contains(at.file()));
+    return Optional.ofNullable(copied.get(segment)).filter(at -> !upkeep.isBad(at.file()));
   }
 
   /** The dataset's manifest is being erased, so nothing may go back to a copy of it. */
@@ -182,38 +256,57 @@ public final class StoreCopy {
       remove();
       return;
     }
+    advance();
+    if (dataset.toCopy().filter(next -> !isCopied(next)).isEmpty()) {
+      caughtUpTick = store.clock.now();
+    } else if (!problem().isEmpty()) {
+      upkeep.listSoon();
+    }
+    upkeep.tick();
+  }
+
+  /** Goes on without waiting for a tick. */
+  void advance() {
     // A repair moves segments and changes no content, and a new leader knows only the two
     // manifests.
     dataset.latest().filter(this::isCopied).ifPresent(this::align);
-    Optional<Dataset.Owner> owner = dataset.ownerForRepair();
-    if (owner.isEmpty()) {
+    Optional<Manifest> next = dataset.toCopy();
+    if (next.isEmpty()) {
       endPass();
-    } else if (hasDirectory && !dataset.isRecording()) {
-      beginIfDue(owner.get(), dataset.recorded().orElseThrow());
     }
-    pass.ifPresent(this::advance);
-    keepUp();
+    pass.ifPresent(this::endIfCopied);
+    next.filter(_ -> !dataset.isRecording()).ifPresent(this::beginIfDue);
   }
 
   /** A busy job may be recording its next manifest at every tick. */
-  void committed(Manifest manifest) {
-    dataset.ownerForRepair().filter(_ -> hasDirectory).ifPresent(it -> beginIfDue(it, manifest));
+  void committed() {
+    dataset.toCopy().ifPresent(this::beginIfDue);
   }
 
-  private void beginIfDue(Dataset.Owner owner, Manifest next) {
+  private void beginIfDue(Manifest next) {
     boolean due =
         pass.map(each -> !each.source.files().equals(next.files()) && isStuck(each, next))
-            .orElseGet(() -> store.clock.now() >= passTick && !isCopied(next));
-    if (!due || next.files().stream().anyMatch(file -> missing.contains(file.name()))) {
+            .orElseGet(() -> !isCopied(next));
+    if (!due || !upkeep.hasDirectory() || !isWhole(next)) {
       return;
     }
-    passTick = store.clock.now() + (owner.isRecomputable() ? 0 : SERVING_PAUSE_TICKS);
-    Transfer transfer = pass.map(Pass::transfer).orElseGet(() -> new Transfer(store));
+    Optional<Dataset.Owner> owner = dataset.ownerForRepair();
+    boolean clientsWait =
+        dataset.hasWriters() && owner.filter(Dataset.Owner::isRecomputable).isEmpty();
+    var kind = clientsWait ? CopyScheduler.Kind.CONFIRMATION : CopyScheduler.Kind.TRANSFER;
+    Transfer transfer = pass.map(Pass::transfer).orElseGet(() -> new Transfer(store, kind));
     long firstStamp = pass.map(Pass::firstStamp).orElseGet(store::nextStamp);
     pass.ifPresent(stuck -> stuck.unpin.run());
-    pass = Optional.of(new Pass(next, owner.ageNanos(), dataset.pin(next), transfer, firstStamp));
+    long ageNanos = owner.map(Dataset.Owner::ageNanos).orElse(0L);
+    pass = Optional.of(new Pass(next, ageNanos, dataset.pin(next), transfer, firstStamp));
     transfer.copyRest(
         next.withShared(this::find), new Place(dataset.id(), ""), new Place(0, directory()));
+    pass.ifPresent(this::endIfCopied);
+  }
+
+  /** Why the manifest that is being copied cannot be read from the workers, if it cannot. */
+  public Optional<String> unreadableSource() {
+    return pass.flatMap(open -> open.transfer.unreadableSource());
   }
 
   private boolean isStuck(Pass open, Manifest next) {
@@ -236,7 +329,7 @@ public final class StoreCopy {
     return holders;
   }
 
-  private void advance(Pass open) {
+  private void endIfCopied(Pass open) {
     Optional<Manifest> copy = open.transfer.result(open.source.id());
     if (copy.isPresent()) {
       record(copy, open.atNanos);
@@ -267,22 +360,22 @@ public final class StoreCopy {
   }
 
   private void record(Optional<Manifest> copy, long atNanos) {
-    Recorded next = new Recorded(dataset.id(), directory(), copy, atNanos);
+    Recorded next =
+        new Recorded(
+            dataset.id(), directory(), copy, atNanos, records.getLast().volumes, isComplete(copy));
     records.add(next);
     store.copyRecords.write(
         dataset.id(),
         Optional.of(next),
         () -> {
           records.remove();
-          upkeepTick = 0;
+          upkeep.listSoon();
+          dataset.copiesChanged();
         });
   }
 
-  /** Has a worker make the directory, delete what is not needed, and look for what is. */
-  private void keepUp() {
-    if (inspecting || store.clock.now() < upkeepTick || store.staying().isEmpty()) {
-      return;
-    }
+  /** What makes the directory, deletes what is not needed, and looks for what is. */
+  Inspection.Upkeep upkeep() {
     List<SavedFileName> keep =
         Stream.concat(
                 recordedCopies().flatMap(copy -> copy.files().stream()).map(SavedFile::name),
@@ -290,44 +383,32 @@ public final class StoreCopy {
             .distinct()
             .toList();
     long deletableBefore = pass.map(Pass::firstStamp).orElseGet(store::nextStamp);
-    var upkeep = new Inspection.Upkeep(new Message.Retention(dataset.id(), deletableBefore, keep));
-    List<Member> workers = store.staying();
-    inspecting = true;
-    upkeepTick = store.clock.now() + UPKEEP_TICKS;
-    store.scheduler.inspect(
-        workers.get(Math.floorMod(turn, workers.size())),
-        new FileCopier.Inspect(directory(), upkeep),
-        this::inspected);
+    return new Inspection.Upkeep(
+        new Message.Retention(dataset.id(), deletableBefore, keep),
+        lastCopy().stream()
+            .flatMap(copy -> copy.files().stream())
+            .map(file -> file.expectedOn(SavedFile.SHARED))
+            .toList());
   }
 
-  private void inspected(Optional<List<SavedFileName>> absent) {
-    inspecting = false;
-    unreachable = absent.isEmpty();
-    hasDirectory |= absent.isPresent();
-    if (absent.isPresent()) {
-      missing.retainAll(absent.get());
-      if (missing.addAll(absent.get())) {
-        LOG.warn("{} has lost {} files of {}", directory(), missing.size(), dataset.user());
-      }
-    }
-    if (unreachable || !missing.isEmpty()) {
-      turn++;
-      upkeepTick = store.clock.now() + RETRY_TICKS;
+  /** The store may have been emptied. A job that is ending removes that directory itself. */
+  void remakeParent() {
+    if (dataset.toCopy().isPresent()) {
+      store.remakeParent.accept(directory(), records.getLast().volumes);
     }
   }
 
   /** A backup that has pinned the dataset may be reading from the store. */
   private void remove() {
-    if (inspecting || dataset.isPinned() || (unreachable && store.clock.now() < upkeepTick)) {
+    if (removing || upkeep.isListing() || dataset.isPinned() || store.clock.now() < removalTick) {
       return;
     }
-    inspecting = true;
+    removing = true;
     store.removeShared(
         directory(),
         gone -> {
-          inspecting = gone;
-          unreachable = !gone;
-          upkeepTick = store.clock.now() + Store.GRACE_TICKS;
+          removing = gone;
+          removalTick = store.clock.now() + Store.GRACE_TICKS;
           if (gone) {
             store.copyRecords.write(dataset.id(), Optional.empty(), () -> removed = true);
           }

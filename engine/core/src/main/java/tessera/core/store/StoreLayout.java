@@ -32,6 +32,17 @@ public record StoreLayout(String store, String job) {
     return location.endsWith(JOB_SUFFIX);
   }
 
+  /**
+   * The store that a {@link StoreCopy}'s directory is in. For a backup's data, where the backup is.
+   */
+  static String storeOf(String directory) {
+    return parentOf(parentOf(directory));
+  }
+
+  static String parentOf(String location) {
+    return location.substring(0, Math.max(0, location.lastIndexOf('/')));
+  }
+
   /** Holds all that goes when the job does. */
   public String jobDirectory() {
     return store + "/" + job + JOB_SUFFIX;

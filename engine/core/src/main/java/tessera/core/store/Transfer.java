@@ -34,6 +34,7 @@ public final class Transfer {
   private static final int LOOK_AHEAD = 128;
 
   private final Store store;
+  private final CopyScheduler.Kind kind;
   private final List<Copy> copies = new ArrayList<>();
   private Manifest manifest = Manifest.EMPTY;
   private List<SavedFile> inPlace = List.of();
@@ -41,7 +42,12 @@ public final class Transfer {
   private String problem = "";
 
   public Transfer(Store store) {
+    this(store, CopyScheduler.Kind.TRANSFER);
+  }
+
+  Transfer(Store store, CopyScheduler.Kind kind) {
     this.store = store;
+    this.kind = kind;
   }
 
   /**
@@ -87,7 +93,7 @@ public final class Transfer {
       copies.add(
           store.scheduler
           .new Copy(
-              CopyScheduler.Kind.TRANSFER,
+              kind,
               from.apply(sources.getFirst().file().name()),
               sources,
               to,
@@ -104,8 +110,13 @@ public final class Transfer {
 
   /** Withdraws the tasks of all files that are not finished. */
   public void stop() {
-    copies.stream().filter(copy -> !copy.isDurable()).forEach(Copy::abandon);
+    pause();
     copies.removeIf(Copy::isWaiting);
+  }
+
+  /** The same, but only until the next {@link #tick}. */
+  public void pause() {
+    copies.stream().filter(copy -> !copy.isDurable()).forEach(Copy::abandon);
   }
 
   public void tick() {

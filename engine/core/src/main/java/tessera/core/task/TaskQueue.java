@@ -40,6 +40,10 @@ public final class TaskQueue {
     scope.start(name, () -> drain(slot));
   }
 
+  public synchronized boolean isIdle() {
+    return busy.isEmpty();
+  }
+
   private void drain(int slot) throws IOException {
     for (Work work = next(slot); work != null; work = next(slot)) {
       scope.checkAborted();

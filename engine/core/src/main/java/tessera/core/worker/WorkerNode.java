@@ -53,7 +53,8 @@ public final class WorkerNode {
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
 
     store = new WorkerStore(environment, peers.requests, settings.stateDirectory());
-    copier = new FileCopier(environment.scheduler(), store, settings.member().name());
+    copier =
+        new FileCopier(environment.scheduler(), store, settings.member().name(), this::heartbeat);
     tables = new ShardServer(environment.scheduler(), store);
     highWaterMark = new HighWaterMark(environment, settings.stateDirectory(), this::heartbeat);
     formerCopies = new WitnessFiles(environment, settings.stateDirectory());

@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.store.Manifest;
 import tessera.core.store.Membership;
+import tessera.core.store.StoreCopy;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.SavedFileName;
@@ -236,12 +237,14 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   }
 
   /**
-   * Only a batch job may lose by it, and only where one without a store could give its checkpoint
-   * up.
+   * A serving job may lose by it only what no client has heard of, and any job only where one
+   * without a store could give its checkpoint up.
    */
   private void checkTurningToStore(Saved before, Manifest after) {
     world.reach("a job turned to the copy in its store");
-    if (before.serves && before.manifest.id() != after.id()) {
+    if (before.serves
+        && before.manifest.id() != after.id()
+        && !read(StoreCopy.Recorded.class, StoreCopy.KEY + before.job).complete()) {
       broken("%s went back to its store by itself", before.spec.name());
     }
     noteUnrecoverable(List.of(before));

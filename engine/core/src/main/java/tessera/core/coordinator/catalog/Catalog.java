@@ -20,10 +20,8 @@ import tessera.core.published.WriteStep;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.Store;
-import tessera.core.store.StoreLayout;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
-import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Since;
@@ -208,7 +206,6 @@ public final class Catalog {
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
             fewestHolders(manifest));
-    copyToStore(job.spec(), manifest);
     add(info, stagedVersion.files, manifest, Publishing.of(job.spec()), changes);
     intendedVersion(info.version()).recordAuthor(job, changes);
     return info;
@@ -257,11 +254,6 @@ public final class Catalog {
     open(new TableVersion.Contents(info, Map.of()), pieces, manifest).record(changes);
     rename(new Names(intended.latest, id, intended.kept, intended.promotions), changes);
     return info;
-  }
-
-  void copyToStore(JobSpec job, Manifest manifest) {
-    StoreLayout.of(job)
-        .ifPresent(layout -> store.dataset(manifest.id()).copyTo(layout.kept(manifest.id())));
   }
 
   private static int fewestHolders(Manifest manifest) {

@@ -164,7 +164,6 @@ public final class KeptInputs {
               "The earlier graph %s goes with its columns %s"
                   .formatted(name, String.join(",", gone))));
     }
-    catalog.copyToStore(job.spec(), staged.manifest());
     TableInfo version = add(name, pieces, staged.manifest(), carriesOver, changes);
     catalog.intendedVersion(version.version()).recordAuthor(job, changes);
     List<String> saved = carriesOver ? List.of(BASE) : List.copyOf(pieces.keySet());

@@ -150,7 +150,7 @@ public final class CallQueue {
     inOutput = 0;
   }
 
-  private static long bytesOf(Reply reply) {
+  static long bytesOf(Reply reply) {
     return reply instanceof Reply.Served(List<byte[]> replies)
         ? replies.stream().mapToLong(Reply.Served::bytesOf).sum()
         : 0;

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.coordinator.checkpoint.CallQueue;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
+import tessera.core.coordinator.checkpoint.HeldReplies;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.EventFields;
@@ -46,6 +47,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   /** Outside reads and updates, which are answered once a checkpoint covers them. */
   final CallQueue calls = new CallQueue();
+
+  final HeldReplies replies;
 
   private final Environment environment;
   private final JobMetadata metadata;
@@ -96,10 +99,11 @@ final class CheckpointCoordinator implements Dataset.Owner {
     this.metadata = metadata;
     this.completion = completion;
     dataset = completion.dataset;
+    replies = new HeldReplies(dataset);
     dataset.adopt(this, metadata.checkpoint.get());
     StoreLayout.checkpointOf(metadata.spec())
         .filter(_ -> completion.mayRunAgain())
-        .ifPresent(dataset::copyTo);
+        .ifPresent(directory -> dataset.copyTo(directory, metadata.spec().volumes()));
     if (dataset.recorded().isEmpty()) {
       // An upgrade erases a batch job's checkpoint, and leaves the copy.
       dataset.storeCopy().ifPresent(StoreCopy::forget);
@@ -278,6 +282,11 @@ final class CheckpointCoordinator implements Dataset.Owner {
     }
   }
 
+  @Override
+  public void copiesChanged() {
+    replies.sendThoseDue();
+  }
+
   private void saveAgain() {
     unsaved = true;
     requestCheckpoint();
@@ -320,6 +329,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
             metadata.events.add("note", Field.of("message", message));
           }
           answerClients.run();
+          replies.sendThoseDue();
           shared.ifPresent(SharedFiles::sweep);
           maybeBegin(false);
           onRecorded.run();

@@ -172,6 +172,9 @@ final class Epoch {
     barrier.offerOtherHolders(checkpoints.dataset.otherHolders(this::has));
     checkpoints.tick();
     tables.tick();
+    if (tables.makesADrainWaitForTheStore(plan.members())) {
+      return Optional.of(new Move("a worker is being drained while the store is away"));
+    }
     // A silent executor is left to its worker. It must not be mistaken for a bad path.
     if (plan.members().stream().anyMatch(executors::isSilent)) {
       return Optional.empty();

@@ -21,6 +21,8 @@ import tessera.core.step.Steps;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.Store;
+import tessera.core.store.StoreCopy;
+import tessera.core.store.StoreLayout;
 import tessera.core.store.TopUp;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
@@ -39,10 +41,14 @@ final class EpochPublishedTables {
   private final List<Dataset> staged = new ArrayList<>();
   private final List<Catalog.Staged> written = new ArrayList<>();
   private Optional<Writing> writing = Optional.empty();
+  private Optional<Storing> storing = Optional.empty();
   private final Map<Long, Runnable> unpins = new TreeMap<>();
 
   /** A table whose shards are durable, but may need more copies. */
   private record Writing(TopUp topUp, Scope scope, Consumer<List<Manifest.Relocation>> done) {}
+
+  /** A table that has all its copies, and replaces nothing until the store has it too. */
+  private record Storing(StoreCopy copy, long id, Scope scope, Runnable done) {}
 
   EpochPublishedTables(Catalog catalog, Store store, JobMetadata metadata) {
 
@@ -171,7 +177,17 @@ final class EpochPublishedTables {
         relocations -> {
           Manifest safe = manifest.relocated(relocations);
           pin(dataset, safe);
-          done.accept(safe);
+          storing =
+              StoreLayout.of(metadata.spec())
+                  .map(
+                      layout ->
+                          dataset.copyTo(
+                              layout.kept(dataset.id()), metadata.spec().volumes(), safe))
+                  .map(
+                      copy -> new Storing(copy, safe.id(), barrier.scope, () -> done.accept(safe)));
+          if (storing.isEmpty()) {
+            done.accept(safe);
+          }
         };
     pin(dataset, manifest);
     writing = Optional.of(new Writing(dataset.topUp(manifest), barrier.scope, copied));
@@ -194,6 +210,7 @@ final class EpochPublishedTables {
 
   /** Goes on with the copies of the table that is being written. */
   void tick() {
+    storing.ifPresent(this::endIfStored);
     if (writing.isEmpty()) {
       return;
     }
@@ -208,10 +225,36 @@ final class EpochPublishedTables {
     }
   }
 
+  private void endIfStored(Storing open) {
+    if (open.copy.covers(open.id)) {
+      storing = Optional.empty();
+      open.done.run();
+    } else if (open.copy.unreadableSource().isPresent()) {
+      storing = Optional.empty();
+      open.scope.fail(new IOException(open.copy.unreadableSource().get()));
+    }
+  }
+
+  /** Whether a drain would have to wait for a store that is away, unless the epoch ends. */
+  boolean makesADrainWaitForTheStore(List<Member> members) {
+    return storing.filter(open -> open.copy.isStalled()).isPresent()
+        && store.drainedForOthers().stream()
+            .anyMatch(
+                worker ->
+                    members.contains(worker)
+                        || staged.stream().anyMatch(each -> each.needs(worker)));
+  }
+
   /** Why the table that is being written is delayed, if it is. */
   Optional<String> problem() {
     return writing
         .flatMap(open -> open.topUp.problem())
+        .or(
+            () ->
+                storing
+                    .map(Storing::copy)
+                    .filter(StoreCopy::isOverdue)
+                    .map(StoreCopy::describeWait))
         .map(why -> "publishing is delayed: " + why);
   }
 

@@ -126,11 +126,14 @@ public final class JobRun implements Launcher.Listener {
   }
 
   public void tick() {
+    checkpoints.replies.tick();
     if (!over) {
       health.takeFindings().forEach(this::announce);
     } else if (state() == JobState.DONE) {
       checkpoints.calls.outputCommitted(notRunning());
+      checkpoints.replies.sendAll();
     } else if (state().stopped()) {
+      checkpoints.replies.giveUp(new Reply.Busy());
       checkpoints.calls.refuseAll(notRunning());
     }
     if (epoch != null) {
@@ -518,7 +521,7 @@ public final class JobRun implements Launcher.Listener {
     } else if (!metadata.job().serves()) {
       client.accept(Reply.badInput(call.job() + " takes no outside reads or updates"));
     } else {
-      checkpoints.calls.add(call, client);
+      checkpoints.replies.admit(call, checkpoints.calls, client);
     }
   }
 
@@ -537,6 +540,7 @@ public final class JobRun implements Launcher.Listener {
 
   void close() {
     end(new Reply.NotLeader());
+    checkpoints.replies.giveUp(new Reply.NotLeader());
     completion.close();
   }
 
@@ -582,7 +586,11 @@ public final class JobRun implements Launcher.Listener {
   private String waitingFor() {
     return over
         ? completion.waitingFor()
-        : downtime.describeMove().filter(_ -> !blocked).orElse(waitingFor);
+        : downtime
+            .describeMove()
+            .filter(_ -> !blocked)
+            .or(() -> epoch().flatMap(_ -> checkpoints.replies.problem()))
+            .orElse(waitingFor);
   }
 
   public Optional<Status.OpenStep> openStep() {

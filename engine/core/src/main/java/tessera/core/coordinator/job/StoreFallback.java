@@ -71,7 +71,7 @@ public final class StoreFallback {
   private Optional<Manifest> standIn() {
     return dataset
         .storeCopy()
-        .filter(storeCopy -> !metadata.job().serves() || storeCopy.isCurrent())
+        .filter(storeCopy -> !metadata.job().serves() || storeCopy.hasAllConfirmed())
         .flatMap(StoreCopy::manifest)
         .filter(
             _ ->
@@ -109,7 +109,7 @@ public final class StoreFallback {
         .filter(storeCopy -> storeCopy.manifest().filter(it -> !check.hasFoundBad(it)).isPresent())
         .map(
             storeCopy ->
-                storeCopy.isCurrent()
+                storeCopy.lacksNothing()
                     ? ". The store has all of it, and what is lost is copied back from there"
                     : ". The copy in the store %s; \"tessera resume %s --from-store\" goes back to it"
                         .formatted(lag(storeCopy), metadata.spec().name()))
@@ -122,7 +122,7 @@ public final class StoreFallback {
     Optional<StoreCopy> storeCopy = dataset.storeCopy().filter(each -> each.manifest().isPresent());
     if (storeCopy.isEmpty() || metadata.checkpoint.get().isEmpty()) {
       refusal.accept(Reply.error(name + " has no copy of a checkpoint in a store"));
-    } else if (storeCopy.get().isCurrent() && state != JobState.FAILED) {
+    } else if (storeCopy.get().lacksNothing() && state != JobState.FAILED) {
       // Nothing would be lost, or this request has been here before.
       done.run();
     } else if (state == JobState.RUNNING || !dataset.hasLostFiles()) {
@@ -159,7 +159,7 @@ public final class StoreFallback {
             .map(Double::parseDouble)
             .orElse(0.0);
     long seconds = Math.max(1, (long) Math.ceil(savedAt - storeCopy.copiedAtNanos() / 1e9));
-    return storeCopy.isCurrent()
+    return storeCopy.lacksNothing()
         ? "lacks nothing"
         : "lacks the updates of the last %d s before the loss".formatted(seconds);
   }

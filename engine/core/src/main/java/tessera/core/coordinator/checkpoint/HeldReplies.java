@@ -1,0 +1,139 @@
+package tessera.core.coordinator.checkpoint;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import tessera.core.rpc.Permissions;
+import tessera.core.store.Dataset;
+import tessera.core.store.Manifest;
+import tessera.core.store.StoreCopy;
+import tessera.core.task.Ticks;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+
+/**
+ * A serving job's replies, from when their checkpoint is recorded until it is {@linkplain
+ * Dataset#secure secure}. Checkpoints, moves and backups wait for none of this. Runs on the event
+ * loop.
+ *
+ * <pre>
+ * held --its checkpoint is secure----------------------> sent
+ *   |--it only reads, and the store is overdue---------'
+ *   `--the job goes back to the store's older copy--> the client repeats its call
+ * </pre>
+ *
+ * <p>A read may show an update that is still held. So before one is sent ahead of the store, it is
+ * recorded that the job must not go back to the store's copy by itself.
+ */
+public final class HeldReplies {
+  /** Once a reply is this old, new updates are turned away unhandled, so that few are in doubt. */
+  private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
+
+  private static final long MAX_BYTES = 64 << 20;
+
+  private record Held(
+      long checkpoint, boolean onlyReads, long sinceTick, Reply reply, Consumer<Reply> client) {}
+
+  private final Dataset dataset;
+  private List<Held> held = new ArrayList<>();
+  private long bytes;
+  private long now;
+
+  public HeldReplies(Dataset dataset) {
+    this.dataset = dataset;
+  }
+
+  /** Queues a call, unless its reply would only pile up here. */
+  public void admit(Request.Call call, CallQueue queue, Consumer<Reply> client) {
+    boolean onlyReads = Permissions.onlyReads(call);
+    if (bytes > MAX_BYTES || (!onlyReads && isDelayed())) {
+      client.accept(new Reply.Busy());
+    } else {
+      queue.add(call, reply -> hold(onlyReads, reply, client));
+    }
+  }
+
+  private void hold(boolean onlyReads, Reply reply, Consumer<Reply> client) {
+    Optional<Manifest> checkpoint = dataset.recorded();
+    if (checkpoint.isPresent()
+        && (reply instanceof Reply.Served || reply instanceof Reply.Oversized)) {
+      held.add(new Held(checkpoint.get().id(), onlyReads, now, reply, client));
+      bytes += CallQueue.bytesOf(reply);
+    } else {
+      client.accept(reply);
+    }
+  }
+
+  public void tick() {
+    now++;
+    sendThoseDue();
+  }
+
+  /** Must run whenever a manifest has been recorded, before any later one can be. */
+  public void sendThoseDue() {
+    long latest = dataset.latest().map(Manifest::id).orElse(Long.MAX_VALUE);
+    Map<Long, Boolean> secure = new HashMap<>();
+    send(
+        each -> {
+          if (each.checkpoint > latest) {
+            return Optional.of(new Reply.Busy());
+          }
+          boolean due =
+              (each.onlyReads && mayShow(each.checkpoint))
+                  || secure.computeIfAbsent(each.checkpoint, dataset::secure);
+          return due ? Optional.of(each.reply) : Optional.empty();
+        });
+  }
+
+  private boolean mayShow(long checkpoint) {
+    return dataset
+        .storeCopy()
+        .map(copy -> copy.isOverdue() && copy.reveal(checkpoint))
+        .orElse(true);
+  }
+
+  /** The job is done, so its output has all that was handled. */
+  public void sendAll() {
+    send(each -> Optional.of(each.reply));
+  }
+
+  /** The calls may have counted, so the answer must not be a refusal. */
+  public void giveUp(Reply answer) {
+    send(_ -> Optional.of(answer));
+  }
+
+  private void send(Function<Held, Optional<Reply>> answer) {
+    List<Held> all = held;
+    held = new ArrayList<>();
+    for (Held each : all) {
+      Optional<Reply> reply = answer.apply(each);
+      if (reply.isPresent()) {
+        bytes -= CallQueue.bytesOf(each.reply);
+        each.client.accept(reply.get());
+      } else {
+        held.add(each);
+      }
+    }
+  }
+
+  /** Why updates are not being confirmed, if they are not. */
+  public Optional<String> problem() {
+    if (!isDelayed()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "updates are delayed: "
+            + dataset
+                .storeCopy()
+                .map(StoreCopy::describeWait)
+                .orElse("a saved file is waiting for its lost copies"));
+  }
+
+  private boolean isDelayed() {
+    return !held.isEmpty() && now - held.getFirst().sinceTick > PATIENCE_TICKS;
+  }
+}

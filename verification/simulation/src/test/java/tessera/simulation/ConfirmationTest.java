@@ -1,0 +1,184 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Controller;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.World;
+
+/** With {@code --store}, nothing is confirmed before the store has it, and reads do not wait. */
+class ConfirmationTest extends CountingCluster {
+  private static final String STORE = World.SHARED + "/store";
+
+  private final List<Reply> replies = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateOutlivesEveryWorkerFromTheMomentOfItsAcknowledgement(boolean newLeader) {
+    serveOneKey();
+    for (int update = 0; update < 10; update++) {
+      ask(adding(1, "update " + update));
+    }
+
+    replaceAll(newLeader);
+
+    assertThat(get("job")).isEqualTo(110);
+  }
+
+  @Test
+  void updateWaitsForASilentStoreWhileReadsAndBackupsDoNot() {
+    serveOneKey();
+    world.shared().health().stallUnder(STORE, 1000 * SECOND);
+    client.ask(adding(1, "held"), replies::add);
+    // Until every worker has a request that hangs.
+    world.eventQueue().runFor(WORKERS * 65 * SECOND);
+
+    assertThat(call("job", new TableRequest.Get(2))).isEqualTo(new TableReply.Absent());
+    terminal.backUp();
+    assertThat(replies).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void updateThatWasLostBeforeTheStoreHadItIsHandledAgain(boolean newLeader) {
+    serveOneKey();
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    client.ask(adding(1, "held"), replies::add);
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(replies).isEmpty();
+
+    replaceAll(newLeader);
+
+    await(() -> !replies.isEmpty());
+    assertThat(replies).singleElement().isInstanceOf(Reply.Served.class);
+    assertThat(get("job")).isEqualTo(101);
+  }
+
+  @Test
+  void noticeToAllWorkersLosesNoAcknowledgedUpdate() {
+    serveOneKey();
+    List<Machine> gone = new ArrayList<>();
+    for (Machine worker : cluster.workers()) {
+      cluster.giveNotice(
+          worker,
+          Duration.ofSeconds(2),
+          _ -> {
+            gone.add(worker);
+            takeAway(worker);
+          });
+    }
+    int sent = 0;
+    for (; gone.size() < WORKERS; sent++) {
+      client.ask(adding(1, "update " + sent), replies::add);
+      world.eventQueue().runFor(SECOND / 20);
+    }
+
+    gone.forEach(_ -> cluster.addWorker());
+
+    int all = sent;
+    await(() -> replies.size() == all);
+    assertThat(get("job")).isEqualTo(100 + all);
+  }
+
+  @Test
+  void tableIsPublishedOnlyOnceTheStoreHasIt() {
+    Submission job = submit(counting(2).withArguments(List.of("--publish=table")).withStore(STORE));
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(((Reply.Tables) ask(new Request.ListTables())).tables()).isEmpty();
+    assertThat(status().job("count").orElseThrow().detail()).contains("store");
+    assertThat(ask(new Request.Drain(cluster.nameOf(cluster.workers().getFirst()))))
+        .isEqualTo(new Reply.Accepted());
+
+    cluster.workers().forEach(Machine::allowSharedWrites);
+    await(() -> kinds(job).contains("published"));
+    replaceAll(false);
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(status().saved()).singleElement().extracting(Status.Saved::lostFiles).isEqualTo(0);
+  }
+
+  @Test
+  void restoredJobAndTableOutliveEveryWorker() {
+    serveOneKey();
+    terminal.backUp();
+    ask(new Request.Cancel("job"));
+    terminal.store = STORE;
+    terminal.restore(Optional.empty());
+    replaceAll(false);
+    assertThat(get("copy")).isEqualTo(100);
+
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")));
+    await(() -> job.state().stopped());
+    terminal.location = World.SHARED + "/table";
+    terminal.run(
+        () -> {
+          terminal.backups().backUp(21, "table", Request.BackUp.Kind.TABLE);
+          terminal.backups().restoreTable(22, "again", terminal.backups().open(), false);
+        });
+    replaceAll(false);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(((Reply.Tables) ask(new Request.ListVersions("again"))).tables().getFirst().copies())
+        .isEqualTo(3);
+  }
+
+  @Test
+  void withoutAStoreAnUpdateWaitsForTheRepairOfWhatItBuildsOn() {
+    serveWithInput(ServingCluster::onGraph);
+    world.eventQueue().runFor(20 * SECOND);
+    cluster.workers().forEach(worker -> worker.disk().health().setSlowness(50));
+
+    for (Machine worker : cluster.workers().subList(0, 3)) {
+      takeAway(worker);
+      ask(adding(1, worker.name()));
+      assertThat(status().saved().getFirst().survivesLostDisks()).contains(2);
+    }
+  }
+
+  private void serveOneKey() {
+    cluster.offer(
+        "job",
+        () ->
+            (tables, _) -> {
+              serveCounts(tables);
+              return Controller::serveForever;
+            });
+    submit(spec(List.of()).withStore(STORE));
+    ask(adding(100, "first"));
+  }
+
+  private static Request adding(long amount, String id) {
+    return callOf("job", new TableRequest.Update(1, amount, new TableRequest.NamedId(id)));
+  }
+
+  private void replaceAll(boolean newLeader) {
+    for (Machine worker : List.copyOf(cluster.workers())) {
+      if (worker.process().isPresent()) {
+        takeAway(worker);
+        cluster.addWorker();
+      }
+    }
+    if (newLeader) {
+      cluster.controllers().getFirst().kill();
+      cluster.start(cluster.controllers().getFirst());
+    }
+  }
+
+  private Status status() {
+    return ((Reply.Described) ask(new Request.Describe())).status();
+  }
+}
