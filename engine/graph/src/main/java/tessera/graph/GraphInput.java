@@ -236,7 +236,7 @@ public record GraphInput(
             EdgeOptions.NONE
                 .withRows(options.flag("--rows"))
                 .withLinks(LinkRules.from(options))
-                .withNumericIds(options.optionalText("--ids").equals(Optional.of("numbers"))),
+                .withIdChoice(idChoice(options)),
             Changes.from(options),
             new Kept(
                 source, List.of(), use == Use.SAVE ? List.of() : into(options), Optional.empty()));
@@ -258,6 +258,18 @@ public record GraphInput(
         .choice("--by", "host", "domain")
         .map(by -> by.equals("host") ? pages.byHost() : pages.byDomain())
         .orElse(pages);
+  }
+
+  private static EdgeOptions.IdChoice idChoice(Options options) {
+    Optional<String> stated = options.optionalText("--ids");
+    if (stated.equals(Optional.of("numbers"))) {
+      return EdgeOptions.IdChoice.STATED_NUMBERS;
+    }
+    return stated.isEmpty()
+            && options.optionalText("--by").isEmpty()
+            && Ids.from(options) == Ids.TEXT
+        ? EdgeOptions.IdChoice.TEXT_FOR_RULES
+        : EdgeOptions.IdChoice.USUAL;
   }
 
   private static List<String> into(Options options) {
@@ -408,10 +420,15 @@ public record GraphInput(
         undirected,
         weighted,
         use,
-        ids,
+        idsWithoutRules(),
         edgeOptions.under(rules).withLinks(LinkRules.NONE),
         new Changes(changes.paths, changes.removed),
         kept);
+  }
+
+  /** For the engine: what the ids would be if no rule for links needed URLs. */
+  public Ids idsWithoutRules() {
+    return edgeOptions.idChoice() == EdgeOptions.IdChoice.TEXT_FOR_RULES ? Ids.NUMBERS : ids;
   }
 
   /** Where the edges are, for messages. */

@@ -28,6 +28,15 @@ class GraphInputTest {
         .isEqualTo(inputOf("").under(InputRules.SECOND));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--normalize", "--internal-weight=0"})
+  void suchAnOptionDoesNotMakeTheirIdsText(String own) {
+    GraphInput input =
+        GraphInput.from(new Arguments(List.of("--input=links", own), "/"), GraphInput.Use.FOLLOW);
+    assertThat(input.under(InputRules.SECOND).ids()).isEqualTo(GraphInput.Ids.NUMBERS);
+    assertThat(input.under(InputRules.CURRENT).ids()).isEqualTo(GraphInput.Ids.TEXT);
+  }
+
   private static GraphInput inputOf(String more) {
     List<String> words = List.of(("--input=links --changes=new --ids=text" + more).split(" "));
     return GraphInput.from(new Arguments(words, "/"), GraphInput.Use.FOLLOW);

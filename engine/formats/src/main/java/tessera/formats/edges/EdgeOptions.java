@@ -21,7 +21,6 @@ import tessera.core.spi.InputRules;
  * @param filters an edge is kept if all of them accept it
  * @param grouping gives the id that replaces a text id. Edges within a group are left out
  * @param outputFormat a text id that it cannot hold is a bad record. {@code BINARY} holds any
- * @param numericIds whether the user has said that ids are numbers, and not left that to the input
  */
 public record EdgeOptions(
     boolean rows,
@@ -30,7 +29,7 @@ public record EdgeOptions(
     List<Filter> filters,
     Optional<Grouping> grouping,
     Output.Format outputFormat,
-    boolean numericIds,
+    IdChoice idChoice,
     LinkRules links) {
   public static final EdgeOptions NONE =
       new EdgeOptions(
@@ -40,25 +39,34 @@ public record EdgeOptions(
           List.of(),
           Optional.empty(),
           Output.Format.BINARY,
-          false,
+          IdChoice.USUAL,
           LinkRules.NONE);
+
+  /** How a graph came by its kind of ids. */
+  public enum IdChoice {
+    USUAL,
+    /** The user has said that they are numbers, and not left that to the input. */
+    STATED_NUMBERS,
+    /** They are text only because one of the {@link LinkRules} needs URLs. */
+    TEXT_FOR_RULES
+  }
 
   /** A test of an edge's fields: its source, its target and then these columns. */
   public record Filter(List<String> columns, Predicate<Fields> keeps) {}
 
   public EdgeOptions withRows(boolean inRows) {
     return new EdgeOptions(
-        inRows, relativeWeights, savesWeights, filters, grouping, outputFormat, numericIds, links);
+        inRows, relativeWeights, savesWeights, filters, grouping, outputFormat, idChoice, links);
   }
 
-  public EdgeOptions withNumericIds(boolean stated) {
+  public EdgeOptions withIdChoice(IdChoice choice) {
     return new EdgeOptions(
-        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, stated, links);
+        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, choice, links);
   }
 
   public EdgeOptions withLinks(LinkRules rules) {
     return new EdgeOptions(
-        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, numericIds, rules);
+        rows, relativeWeights, savesWeights, filters, grouping, outputFormat, idChoice, rules);
   }
 
   public EdgeOptions withShaping(LinkRules.Shaping shaping) {
@@ -75,17 +83,17 @@ public record EdgeOptions(
   }
 
   public EdgeOptions savingWeights() {
-    return new EdgeOptions(rows, false, true, filters, grouping, outputFormat, numericIds, links);
+    return new EdgeOptions(rows, false, true, filters, grouping, outputFormat, idChoice, links);
   }
 
   public EdgeOptions withRelativeWeights() {
-    return new EdgeOptions(rows, true, false, filters, grouping, outputFormat, numericIds, links);
+    return new EdgeOptions(rows, true, false, filters, grouping, outputFormat, idChoice, links);
   }
 
   public EdgeOptions withFilter(Filter filter) {
     List<Filter> all = Stream.concat(filters.stream(), Stream.of(filter)).toList();
     return new EdgeOptions(
-        rows, relativeWeights, savesWeights, all, grouping, outputFormat, numericIds, links);
+        rows, relativeWeights, savesWeights, all, grouping, outputFormat, idChoice, links);
   }
 
   /** Groups what any earlier grouping gives. */
@@ -120,7 +128,7 @@ public record EdgeOptions(
 
   private EdgeOptions with(Optional<Grouping> groups, Output.Format format) {
     return new EdgeOptions(
-        rows, relativeWeights, savesWeights, filters, groups, format, numericIds, links);
+        rows, relativeWeights, savesWeights, filters, groups, format, idChoice, links);
   }
 
   /** Groups edges on their way to a sink, for one thread. An id without a group fails the job. */

@@ -28,6 +28,7 @@ import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.formats.Storage;
+import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.NamedVertexFiles;
 import tessera.formats.records.OutputLimits;
@@ -329,7 +330,9 @@ public final class AnyIdGraphTable implements KernelInput {
         throw new BadInputException(
             input.location()
                 + ": this saved graph has numbers as ids; leave out --ids text and --by");
-      } else if (hasNames && input.edgeOptions().numericIds() && !store.rules().isEarlier()) {
+      } else if (hasNames
+          && input.edgeOptions().idChoice() == EdgeOptions.IdChoice.STATED_NUMBERS
+          && !store.rules().isEarlier()) {
         throw new BadInputException(
             input.location() + ": this saved graph has text ids; leave out --ids numbers");
       } else if (grouped && (hasNames || !input.changes().locations().isEmpty())) {

@@ -81,7 +81,8 @@ final class GraphForm implements SavedForm {
             declared.undirected(),
             declared.weighted(),
             declared.use(),
-            declared.ids(),
+            // If the rules were applied, the saved graph has names, and so text ids.
+            declared.idsWithoutRules(),
             declared.relativeWeights() ? EdgeOptions.NONE.withRelativeWeights() : EdgeOptions.NONE,
             GraphInput.Changes.NONE);
     return GraphProvider.tableOf(
