@@ -27,10 +27,11 @@ public final class RestoreCheck {
     Schemas declared = Schemas.of(job);
     Optional<Outline> savedOutline = backup.outline();
     Optional<Schemas> saved = backup.schemas();
-    if (backup.formerJar().isPresent() && (savedOutline.isEmpty() || declared.haveNames())) {
-      Declarations former = run(formerJar);
-      savedOutline = savedOutline.or(() -> Optional.of(Outline.of(former)));
-      saved = Optional.of(Schemas.of(former));
+    if (backup.formerJar().isPresent()) {
+      Optional<Declarations> former =
+          run(formerJar, savedOutline.isEmpty() || declared.haveNames());
+      savedOutline = savedOutline.or(() -> former.map(Outline::of));
+      saved = former.map(Schemas::of).or(backup::schemas);
     }
     refuse(
         savedOutline.flatMap(outline::whyNotFitting),
@@ -41,13 +42,17 @@ public final class RestoreCheck {
     return saved.map(declared::inOrderOf).orElse(declared);
   }
 
-  private static Declarations run(Supplier<Declarations> formerJar) {
+  /** A jar that fails is refused only if tables or fields could otherwise swap unseen. */
+  private static Optional<Declarations> run(Supplier<Declarations> formerJar, boolean couldSwap) {
     try {
-      return formerJar.get();
+      return Optional.of(formerJar.get());
     } catch (Aborted e) {
       throw e;
     } catch (Exception | Error e) {
-      throw unknown("its own jar fails (" + e + ")");
+      if (couldSwap) {
+        throw unknown("its own jar fails (" + e + ")");
+      }
+      return Optional.empty();
     }
   }
 
