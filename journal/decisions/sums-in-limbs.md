@@ -23,3 +23,10 @@ Only the last was built. A vertex adds its limbs as doubles, from the most signi
 ## Cost
 
 Each summed message takes a second table, and all share one more.
+
+Single runs of 30 rounds on 10M generated `web` links, on four cores that other tests shared, so the figures are rough:
+
+| Message | Before | After |
+|---|--:|--:|
+| `r / out_degree` | 9.8 s | 14.2 s |
+| `r * weight / out_weight` | 6.9 s | 29.2 s |

@@ -39,7 +39,7 @@ On 50M links among 4.6M URLs, ordered by a table and published, one run on four 
 
 ## What is left
 
-- A row is limited to 960 KiB, so that a lookup can hold it, and a longer one fails the job only when it is written.
+- A row is limited to 4 MiB, so that a lookup can hold it, and a longer one fails the job only when it is written.
 - `table get`, `top` and `export` read only the live version; Java, HTTP and Python read any. One version cannot be dropped alone.
 - A version that is lost on the workers and in its `--store` too holds a drain up until later versions push it out.
 - `--attach` to a job with `--no-promote` checks that its version is kept, but that the live one is readable.
