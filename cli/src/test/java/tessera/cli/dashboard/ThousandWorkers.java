@@ -169,6 +169,7 @@ final class ThousandWorkers implements ClusterSource {
             List.of(new HotKey("links", "7", 9000), new HotKey("links", MARKUP, 3000)),
             List.of(),
             "",
+            0,
             Optional.empty());
     Member member = new Member("worker-" + number, 1, "host:" + number, "", 1, 3L << 30);
     return new Status.Worker(

@@ -64,6 +64,10 @@ public sealed interface Fault {
    */
   record NoRoom(boolean estimated) implements Fault {}
 
+  /** A member of the epoch, perhaps another, cannot write its copy of a file, and has no spare. */
+  @Since(10)
+  record OfHolder(int rank) implements Fault {}
+
   /** Marks an exception as having this fault, and returns it. */
   default <T extends Throwable> T tag(T thrown) {
     thrown.addSuppressed(new Faults.Tag(this));

@@ -2,17 +2,29 @@ package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Codec;
+import tessera.api.Job;
+import tessera.api.LongTable;
+import tessera.api.Merge;
+import tessera.api.Partitioner;
+import tessera.protocol.ProcessExit;
+import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
 
-/** A batch job gives its checkpoint up, and the files then return. */
+/** When a job may give its checkpoint up, and what follows. */
 class GivenUpCheckpointTest extends CountingCluster {
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 100, 3000})
@@ -25,6 +37,91 @@ class GivenUpCheckpointTest extends CountingCluster {
 
     requireExact(job);
     assertThat(kinds(job)).contains("checkpoint_lost");
+  }
+
+  @Test
+  void repeatedRoundsAreProgress() {
+    Submission job = submit(counting(17));
+    awaitRound(job, 18);
+    cluster.workers().forEach(CountingCluster::takeAway);
+    cluster.workers().forEach(cluster::start);
+    await(() -> kinds(job).contains("checkpoint_lost"));
+
+    for (int crash = 0; crash < 4; crash++) {
+      int before = numbers(job, "round", "round").size();
+      await(() -> numbers(job, "round", "round").size() > before + 2 || job.state().stopped());
+      cluster.controllers().getFirst().process().orElseThrow().children().stream()
+          .filter(child -> child.job().equals("count"))
+          .findFirst()
+          .ifPresent(driver -> driver.end(new ProcessExit(ProcessExit.Cause.CRASHED, "crashed")));
+    }
+
+    requireExact(job);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredJobThatNoLongerServesIsNotRecomputed(boolean upgrade) {
+    Set<Long> seen = new HashSet<>();
+    cluster.offer("job", () -> readingKeyOne(true, seen));
+    Submission serving = submit(spec(List.of()));
+    ask(new Request.Call("job", "add", List.of(Codec.LONG.encode(1L))));
+    awaitRound(serving, 50);
+    terminal.backUp();
+    serving.cancel();
+    await(() -> serving.state().stopped());
+    world.eventQueue().runFor(SECOND);
+    seen.clear();
+    cluster.offer("job", () -> readingKeyOne(false, seen));
+    terminal.restore(Optional.empty());
+    await(() -> !seen.isEmpty());
+
+    cluster.machines().forEach(Machine::kill);
+    if (upgrade) {
+      world.eventQueue().runFor(SECOND);
+      OldStore.setFormat(cluster, 9);
+    }
+    seen.clear();
+    cluster.controllers().forEach(cluster::start);
+    cluster.addWorker();
+    world.eventQueue().runUntil(() -> !seen.isEmpty(), 60 * SECOND);
+    cluster.workers().subList(0, WORKERS).forEach(cluster::start);
+    await(() -> !seen.isEmpty());
+
+    assertThat(seen).containsExactly(100L);
+  }
+
+  /** Its first round takes a call, and all others read what that has left. */
+  private static Job readingKeyOne(boolean serves, Set<Long> seen) {
+    return (tables, _) -> {
+      LongTable counts = tables.longs("counts", Partitioner.hash(), Merge.sum());
+      var read = tables.kernel("read", partition -> seen.add(partition.of(counts).get(1)));
+      if (serves) {
+        tables.service(
+            "add",
+            Codec.LONG,
+            Codec.LONG,
+            key -> key,
+            Partitioner.hash(),
+            (partition, keys) -> {
+              keys.forEach(key -> partition.of(counts).update(key, 100));
+              return keys;
+            });
+      }
+      return controller ->
+          controller.loop(
+              Codec.BOOLEAN,
+              serves,
+              _ -> true,
+              takesCalls -> {
+                if (takesCalls) {
+                  controller.serve();
+                } else {
+                  controller.round(read);
+                }
+                return false;
+              });
+    };
   }
 
   private void whenGivenUp(Runnable action) {

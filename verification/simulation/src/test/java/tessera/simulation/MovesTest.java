@@ -54,6 +54,7 @@ class MovesTest {
     HALF_SPEED,
     STARVED,
     DEATHS,
+    DEATHS_DURING_A_RELOAD,
     /** Three of one group of holders. */
     LOST_CHECKPOINT
   }
@@ -166,6 +167,16 @@ class MovesTest {
         .isEqualTo(Lines.ofParts(run(Work.NUMBERS, Change.NONE, _ -> {}).files()));
   }
 
+  @Test
+  void checkpointIsRepairedWhileTheInputIsReloaded() {
+    workers = 3;
+    changeRound = 20;
+    Ending ending = run(Work.NUMBERS, Change.DEATHS_DURING_A_RELOAD);
+
+    assertThat(figures(ending, "fault", "at")).hasSize(3);
+    assertThat(figures(ending, "checkpoint_lost", "at")).isEmpty();
+  }
+
   @ParameterizedTest
   @CsvSource({"LEDGER, NOTICE", "LEDGER, JOINING", "NAMES, NOTICE", "NUMBERS, JOINING"})
   void resultIsExactThroughAFaultInEveryPhaseOfAMove(Work work, Change change) {
@@ -226,6 +237,14 @@ class MovesTest {
       case STARVED -> giver().setSlowness(10);
       case LOST_CHECKPOINT ->
           IntStream.of(0, 2, 4).mapToObj(cluster.workers()::get).forEach(Machine::kill);
+      case DEATHS_DURING_A_RELOAD -> {
+        cluster.world().shared().health().stallUnder("/shared/links", 15 * SECOND);
+        for (int death = 0; death < 3; death++) {
+          Machine worker = cluster.workers().get(death);
+          cluster.world().eventQueue().after(4L * death * SECOND, worker::kill);
+          cluster.world().eventQueue().after((4L * death + 1) * SECOND, cluster::addWorker);
+        }
+      }
       case DEATHS ->
           IntStream.range(0, 3)
               .forEach(

@@ -7,11 +7,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
+import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.LongTable;
 import tessera.api.Merge;
@@ -21,6 +23,7 @@ import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.jobs.ledger.Ledger;
+import tessera.protocol.ProcessExit;
 import tessera.simulation.invariant.OutputIsWholeAndFinal;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.testkit.cluster.Cluster;
@@ -117,6 +120,61 @@ class OutputFaultsTest {
     assertThat(values(ending, "pass", "kept_parts"))
         .containsAnyOf(String.valueOf(PARTS - 1), String.valueOf(PARTS));
     assertThat(begun).isLessThanOrEqualTo(PARTS + 1);
+  }
+
+  @Test
+  void killsWithFinishedPartsBetweenThemNeverFailAJob() {
+    Job job =
+        (tables, _) -> {
+          Output output = tables.output();
+          var idle = tables.kernel("idle", _ -> {});
+          var write =
+              tables.kernel(
+                  "write",
+                  partition -> {
+                    World world = clusters.getFirst().world();
+                    for (long end = world.eventQueue().now() + SECOND / 4;
+                        world.eventQueue().now() < end; ) {
+                      world.compute();
+                    }
+                    partition.of(output).add(partition.index()).endLine();
+                  });
+          return controller -> {
+            controller.expectRounds(1);
+            controller.round(idle);
+            controller.pass(write);
+          };
+        };
+
+    SingleJobRun.Ending ending =
+        new SingleJobRun(() -> job, List.of(), Map.of())
+            .run(
+                3,
+                PARTS,
+                1,
+                stage -> {
+                  clusters.add(stage.cluster());
+                  onPartCommitted(
+                      stage.cluster(),
+                      worker -> {
+                        if (++committed % 13 == 0) {
+                          stage
+                              .cluster()
+                              .world()
+                              .eventQueue()
+                              .after(1, () -> killExecutors(worker));
+                        }
+                      });
+                })
+            .requireDone();
+
+    assertThat(values(ending, "fault", "cause")).hasSizeGreaterThan(7);
+    assertThat(Lines.ofParts(ending.files())).hasSize(PARTS).doesNotHaveDuplicates();
+  }
+
+  private static void killExecutors(Machine worker) {
+    List.copyOf(worker.process().orElseThrow().children())
+        .forEach(child -> child.end(new ProcessExit(ProcessExit.Cause.KILLED, "was killed")));
   }
 
   /** It ends before it expects to. The kernel that begins last waits, and is struck. */

@@ -3,6 +3,7 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,20 @@ class StoreFallbackTest extends CountingCluster {
 
     requireExact(job);
     assertThat(numbers(job, "recovery", "from_round")).containsOnly(5);
+  }
+
+  @Test
+  void batchJobRepeatsNoRoundWhenAllItsWorkersLeaveWithNotice() {
+    Submission job = submit(counting(100).withStore(STORE));
+    awaitRound(job, 3);
+    for (Machine worker : cluster.workers()) {
+      cluster.giveNotice(worker, Duration.ofSeconds(10), _ -> takeAway(worker));
+    }
+    world.eventQueue().runFor(30 * SECOND);
+    cluster.addWorker();
+
+    requireExact(job);
+    assertThat(numbers(job, "round", "round")).hasSize(ROUNDS);
   }
 
   @Test

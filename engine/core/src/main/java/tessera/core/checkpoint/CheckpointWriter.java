@@ -18,6 +18,7 @@ import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage.ChainChange;
 import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.EpochPlan;
+import tessera.protocol.Fault;
 import tessera.protocol.Payload;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.spi.Scheduler;
@@ -400,7 +401,7 @@ final class CheckpointWriter {
       }
       if (open.stream()
           .allMatch(each -> each.overdue && !spares.place(mayStripe).uses(each.holder()))) {
-        return new IOException(why);
+        return new Fault.OfHolder(failed.holder()).tag(new IOException(why));
       }
       awaitNews(open, /* heldUp= */ false);
     }

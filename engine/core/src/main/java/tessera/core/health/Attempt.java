@@ -33,7 +33,8 @@ public record Attempt(long endedTick, int members, List<String> eligible, int le
    *
    * @param signatures equal for processes that ended in the same step and way, as by one signal
    * @param idle whether none of the job's code was running
-   * @param saved whether the attempt had recorded a checkpoint, and so was not in vain
+   * @param saved whether the attempt had recorded a checkpoint, or made up for more of a lost input
+   *     than any before, and so was not in vain
    * @param room present if the worst is an executor's lack of memory
    */
   public record Exits(

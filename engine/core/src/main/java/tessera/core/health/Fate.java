@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -106,7 +107,12 @@ public final class Fate {
       // The driver's own heap is the same on any workers.
       case Fault.NoRoom(boolean estimated) -> inDriver && !estimated;
       case Fault.OfMachine _, Fault.MissingFile _ -> inDriver;
-      case Fault.OfJobIo _, Fault.OfDisk _, Fault.Outage _, Fault.UnknownStore _, Fault.Refused _ ->
+      case Fault.OfJobIo _,
+          Fault.OfDisk _,
+          Fault.OfHolder _,
+          Fault.Outage _,
+          Fault.UnknownStore _,
+          Fault.Refused _ ->
           false;
     };
   }
@@ -124,7 +130,8 @@ public final class Fate {
     boolean mayRetry =
         switch (fault) {
           case Fault.Outage _ -> attemptsLeft || isPatient();
-          case Fault.OfDisk _ -> attemptsLeft || isPatient() || isRulingOutDisks();
+          case Fault.OfDisk _, Fault.OfHolder _ ->
+              attemptsLeft || isPatient() || isRulingOutDisks();
           case Fault.UnknownStore _, Fault.MissingFile _ ->
               (patience.knowsItsStores() || !everywhere) && (attemptsLeft || isPatient());
           case Fault.Refused _ -> attemptsLeft || patience.isEndless();
@@ -335,9 +342,12 @@ public final class Fate {
         yield workers.stream()
             .map(
                 each ->
-                    faults.faults().get(each) instanceof Fault.OfDisk(boolean writing)
-                        ? new Blame(each, Evidence.DISK, alone || writing)
-                        : new Blame(each, Evidence.STORE, alone))
+                    switch (Objects.requireNonNull(faults.faults().get(each))) {
+                      case Fault.OfDisk(boolean writing) ->
+                          new Blame(each, Evidence.DISK, alone || writing);
+                      case Fault.OfHolder _ -> new Blame(each, Evidence.DISK, true);
+                      default -> new Blame(each, Evidence.STORE, alone);
+                    })
             .toList();
       }
       case NoDriver _, NoRoom _ -> List.of();

@@ -160,6 +160,9 @@ public final class JobMetadata {
   /** How many partitions something has. */
   public record Partitions(int count) {}
 
+  /** The job began with the backup of one that served, whatever its own code does. */
+  public record FromBackup() {}
+
   /** How the job stopped. */
   public record Ending(JobState state, Optional<Failure> failure) {}
 
@@ -190,6 +193,8 @@ public final class JobMetadata {
    */
   public final MetadataEntry<Partitions> keptPartitions;
 
+  public final MetadataEntry<FromBackup> fromBackup;
+
   public final EventLog events;
   public final HistoryPages historyPages;
   public final RecordedListing listing;
@@ -215,6 +220,7 @@ public final class JobMetadata {
     writes = new MetadataEntry<>(term, "writes-" + id, Writes.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
+    fromBackup = new MetadataEntry<>(term, "from-backup-" + id, FromBackup.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
     listing = new RecordedListing(term, id);
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
@@ -283,7 +289,7 @@ public final class JobMetadata {
 
   /** Whether its tables hold outside updates, which nothing could make again. */
   public boolean isIrreplaceable() {
-    return job().serves();
+    return savesInput() || fromBackup.get().isPresent();
   }
 
   /** Whether a checkpoint of this serving job is known to have had three copies. */
@@ -349,7 +355,16 @@ public final class JobMetadata {
 
   /** Drops what only running the job again would need. */
   public void strip(Term.Changes changes) {
-    Stream.of(schemas, owners, mostRoom, inputs, pins, keptPartitions, checkpoint, publication)
+    Stream.of(
+            schemas,
+            owners,
+            mostRoom,
+            inputs,
+            pins,
+            keptPartitions,
+            checkpoint,
+            publication,
+            fromBackup)
         .forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
     listing.strip(changes);

@@ -59,7 +59,7 @@ public final class StoreUpgrade {
               job.mostRoom.set(new JobMetadata.MostRoom(old.members(), old.mostWorkers()), changes);
               changes.delete(mostRoom);
             });
-    if (job.job().serves()) {
+    if (job.isIrreplaceable()) {
       job.inputs.get().ifPresent(old -> job.inputs.set(Format8.convert(old), changes));
     } else {
       startAgain(job, changes);

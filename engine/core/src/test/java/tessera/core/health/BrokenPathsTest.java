@@ -66,6 +66,7 @@ class BrokenPathsTest {
             List.of(),
             List.of(unreachable),
             "",
+            0,
             Optional.empty());
     failureDetector.heard(
         new Message.Heartbeat(

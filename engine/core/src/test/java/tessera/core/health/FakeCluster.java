@@ -83,6 +83,7 @@ public final class FakeCluster {
             List.of(),
             List.of(),
             "",
+            0,
             Optional.empty());
     failureDetector.heard(
         new Message.Heartbeat(

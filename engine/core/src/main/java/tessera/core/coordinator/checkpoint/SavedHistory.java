@@ -79,9 +79,11 @@ public final class SavedHistory {
   }
 
   /**
-   * Adds the pages of a restored job's history to a write. Returns what the manifest is to hold.
+   * Adds to a write the pages of a restored job's history, and that it began elsewhere. Returns
+   * what the manifest is to hold.
    */
   public static byte[] restore(JobMetadata metadata, History history, Term.Changes changes) {
+    metadata.fromBackup.set(new JobMetadata.FromBackup(), changes);
     return paginate(
         history,
         new ArrayList<>(),

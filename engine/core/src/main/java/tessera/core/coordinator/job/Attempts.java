@@ -27,8 +27,9 @@ import tessera.protocol.ProcessExit.Cause;
  * A job's attempts since its last progress. It takes down the facts of each {@link Setback}, and
  * has {@link Fate} decide. Runs on the event loop.
  *
- * <p>Progress is a round that no attempt has reached before, more of the first load than any has
- * had, or a serving job that has nothing left to do.
+ * <p>Progress is a round that no attempt has reached before, more of the first load or of the
+ * output than any has had, or a serving job that has nothing left to do. Rounds count anew once the
+ * job has lost its checkpoint.
  */
 final class Attempts {
   /** On a large cluster an epoch outlives a machine's fault by this long, to hear of others. */
@@ -44,6 +45,16 @@ final class Attempts {
   private final List<Attempt> sinceProgress = new ArrayList<>();
   private long furthestRound = -1;
   private long furthestLoad;
+
+  /** The same as those, for work that has had to be done again since a loss. */
+  private long regainedRound = -1;
+
+  private long regainedLoad;
+
+  /** Of the epochs that began at the present one's checkpoint. */
+  private long mostParts;
+
+  private long savedRound;
 
   /** What the present epoch's workers have reported, and when that is to be acted on. */
   private final Map<Member, Failure> gathered = new LinkedHashMap<>();
@@ -61,6 +72,8 @@ final class Attempts {
 
   void epochBegan() {
     gathered.clear();
+    mostParts = checkpoint().equals(checkpointAtStart) ? mostParts : 0;
+    regainedRound = checkpointRound() < savedRound ? checkpointRound() : regainedRound;
     checkpointAtStart = checkpoint();
     restored = false;
   }
@@ -73,6 +86,13 @@ final class Attempts {
   /** Forgets the earlier attempts, if this epoch has got further. */
   void noteProgress(Epoch epoch) {
     long load = metadata.inputs.get().isEmpty() ? epoch.loadProgress() : Long.MAX_VALUE;
+    long parts = epoch.finishedParts();
+    if (epoch.round() > regainedRound || parts > mostParts) {
+      regainedRound = Math.max(regainedRound, epoch.round());
+      mostParts = Math.max(mostParts, parts);
+      sinceProgress.clear();
+    }
+    savedRound = checkpointRound();
     if (epoch.round() > furthestRound || load > furthestLoad || epoch.isIdle()) {
       furthestLoad = Math.max(furthestLoad, load);
       furthestRound = Math.max(furthestRound, epoch.round());
@@ -93,6 +113,8 @@ final class Attempts {
     if (sinceProgress.size() > MAX_REMEMBERED) {
       sinceProgress.removeFirst();
     }
+    regainedLoad =
+        setback.end() instanceof Attempt.Deaths ? 0 : Math.max(regainedLoad, epoch.loadProgress());
     Decision decision = Fate.decide(sinceProgress, patience());
     if (decision instanceof Decision.Retry retry) {
       retry.pardoned().forEach(health::pardon);
@@ -164,7 +186,9 @@ final class Attempts {
       Map<String, Cause> causes,
       Map<String, String> signatures,
       Optional<Attempt.NoRoom> room) {
-    boolean saved = !checkpoint().equals(checkpointAtStart);
+    boolean saved =
+        !checkpoint().equals(checkpointAtStart)
+            || (!restored && epoch.loadProgress() > regainedLoad);
     return new Attempt.Exits(causes, signatures, epoch.isIdle(), saved, room);
   }
 
@@ -204,8 +228,12 @@ final class Attempts {
     Map<Member, String> reasons = new LinkedHashMap<>();
     gathered.forEach(
         (worker, failure) -> {
-          faults.put(worker.name(), failure.fault());
-          reasons.put(worker, failure.message());
+          Member culprit =
+              failure.fault() instanceof Fault.OfHolder(int rank)
+                  ? epoch.members().get(rank)
+                  : worker;
+          faults.putIfAbsent(culprit.name(), failure.fault());
+          reasons.putIfAbsent(culprit, failure.message());
         });
     Failure first = gathered.values().iterator().next();
     Attempt.End end = new Attempt.Faults(faults, epoch.isReadingSharedCheckpoint());
@@ -215,6 +243,10 @@ final class Attempts {
   private Attempt.NoRoom noRoom(Epoch epoch, List<Member> full) {
     noteProgress(epoch);
     return members.lackedRoom(full, /* repeating= */ !restored || epoch.round() < furthestRound);
+  }
+
+  private long checkpointRound() {
+    return metadata.checkpoint.get().map(Manifest::round).orElse(0L);
   }
 
   private Optional<Long> checkpoint() {

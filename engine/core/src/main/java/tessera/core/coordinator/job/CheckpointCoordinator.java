@@ -81,6 +81,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private boolean suspended;
 
   private boolean hasRestored;
+  private Set<String> workersAtLastRepair = Set.of();
 
   /** When the tables were last restored, or a checkpoint of them was begun. */
   private long savedNanos;
@@ -241,8 +242,15 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return shared.flatMap(SharedFiles::problem);
   }
 
-  /** During an epoch. */
-  void tick() {
+  /**
+   * During an epoch. Lost copies are made again as soon as there are workers for them, and not only
+   * after the restore: more holders may die while the input is reloaded.
+   */
+  void tick(Set<String> liveWorkers) {
+    if (!liveWorkers.equals(workersAtLastRepair)) {
+      workersAtLastRepair = liveWorkers;
+      dataset.repairNow(List.of());
+    }
     advance();
     shared.ifPresent(SharedFiles::tick);
   }
@@ -376,7 +384,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   @Override
   public boolean isRecomputable() {
-    return !metadata.job().serves();
+    return !metadata.isIrreplaceable();
   }
 
   /** Records the result of re-replication. The old files are deleted only once that is written. */

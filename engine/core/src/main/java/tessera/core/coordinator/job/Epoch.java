@@ -170,7 +170,7 @@ final class Epoch {
       return Optional.of(new ExecutorsExited(stepPlace, exits));
     }
     barrier.offerOtherHolders(checkpoints.dataset.otherHolders(this::has));
-    checkpoints.tick();
+    checkpoints.tick(executors.addresses().keySet());
     tables.tick();
     if (tables.makesADrainWaitForTheStore(plan.members())) {
       return Optional.of(new Move("a worker is being drained while the store is away"));
@@ -484,12 +484,19 @@ final class Epoch {
     return loadProgress;
   }
 
+  /** How many partitions' shares of the output no later epoch need write again. */
+  long finishedParts() {
+    return plan.members().stream()
+        .flatMap(member -> barrier.progressOf(member).stream())
+        .mapToLong(Message.JobProgress::receipts)
+        .sum();
+  }
+
   Optional<Status.OpenStep> openStep() {
     return barrier.openStep(stepPlace);
   }
 
   /** Why the checkpoint in flight is delayed, if it is. */
-  /** Why the checkpoint in flight is delayed. */
   Optional<String> saveProblem() {
     return plan.members().stream()
         .flatMap(member -> barrier.progressOf(member).stream())

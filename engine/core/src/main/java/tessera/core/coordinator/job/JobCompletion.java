@@ -225,7 +225,7 @@ final class JobCompletion {
     metadata.listing.setDoubted(true);
     Optional<DatasetDirectory> shared =
         DatasetDirectory.shared(environment.files(), metadata.spec());
-    if (shared.isEmpty() || metadata.job().serves() || remaking) {
+    if (shared.isEmpty() || metadata.isIrreplaceable() || remaking) {
       return;
     }
     remaking = true;

@@ -270,7 +270,7 @@ final class Rebalancing {
 
   /** Whether acknowledged updates are only in this epoch's memory, since their file is lost. */
   private boolean holdsOnlyCopy() {
-    return metadata.job().serves() && checkpoints.dataset.hasLostFiles();
+    return metadata.isIrreplaceable() && checkpoints.dataset.hasLostFiles();
   }
 
   /** Whether a worker is one of few that have not finished the open step. */
@@ -293,7 +293,7 @@ final class Rebalancing {
   private Optional<PendingMove> reasonToMove(Action decision, List<Member> available) {
     int least = Readiness.leastWorkers(metadata);
     if (ledger.eligible().size() < least) {
-      return Optional.empty();
+      return stopIfAllLeave();
     }
     // A move costs a serving job nothing while it has no calls, and spares its next callers.
     boolean free = metadata.job().serves() && restored && idleTicks >= Ticks.PER_SECOND;
@@ -324,6 +324,18 @@ final class Rebalancing {
           : helpWithLoad(health.choose(available, least));
     }
     return moveIfPrepared();
+  }
+
+  /** With nowhere to move, a batch job still saves its rounds, and then waits for other workers. */
+  private Optional<PendingMove> stopIfAllLeave() {
+    Set<Member> withNotice = Set.copyOf(ledger.withNotice());
+    List<Member> leaving = members.stream().filter(withNotice::contains).toList();
+    return restored
+            && !metadata.job().serves()
+            && !leaving.isEmpty()
+            && next.candidates().stream().noneMatch(withNotice::contains)
+        ? unprepared(whyUnwanted(leaving), List.of())
+        : Optional.empty();
   }
 
   /** A slow processor still hands its partitions over sooner than they could be made again. */

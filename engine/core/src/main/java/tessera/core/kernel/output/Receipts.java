@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class Receipts {
   private final FileStore files;
   private final long job;
   private final long loadEpoch;
+  private final AtomicInteger count = new AtomicInteger();
 
   // The checkpoints that the tables equal, until a round changes them. The empty one has the id 0.
   private OptionalLong restored = OptionalLong.empty();
@@ -73,6 +75,11 @@ public final class Receipts {
   /** The tables have been pinned for a checkpoint. */
   public void saved(long checkpoint) {
     latest = OptionalLong.of(checkpoint);
+  }
+
+  /** How many this epoch has found or written. Callable from any thread. */
+  public int count() {
+    return count.get();
   }
 
   /** Called for every round. Empty unless it is a pass that begins at a checkpoint. */
@@ -119,6 +126,7 @@ public final class Receipts {
             return Optional.empty();
           }
         }
+        count.incrementAndGet();
         return Optional.of(receipt);
       } catch (IOException | UncheckedIOException | WireException e) {
         LOG.warn("cannot read {}: {}", location, e.toString());
@@ -143,6 +151,7 @@ public final class Receipts {
       String location = locationOf(writtenUnder, partition);
       try {
         files.write(location, bytes);
+        count.incrementAndGet();
       } catch (IOException | UncheckedIOException e) {
         LOG.warn("cannot write {}: {}", location, e.toString());
       }

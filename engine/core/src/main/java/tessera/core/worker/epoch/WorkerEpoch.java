@@ -180,6 +180,7 @@ public final class WorkerEpoch {
         hotKeys,
         context.streams().unreachable(),
         checkpoints.problem(),
+        tables.receipts.count(),
         Optional.empty());
   }
 

@@ -246,6 +246,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
               List.of(),
               List.of(),
               "",
+              0,
               failure);
     }
 
