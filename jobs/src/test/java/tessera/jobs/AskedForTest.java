@@ -175,6 +175,13 @@ class AskedForTest {
         "2026-12-31/a 2027-01-01/a changes/*/a",
         "year=2026/month=12/a year=2027/month=1/a changes",
         "links-20261231.tsv links-20270101.tsv changes/*.tsv",
+        "2027-01-04-links.txt 2027-01-05-links.txt changes/*",
+        "links_2027-01-04_full/a links_2027-01-05_full/a changes",
+        "2027-01-04T02-00-00.txt 2027-01-04T14-00-00.txt changes/*",
+        "links20270104.txt links20270105.txt changes/*",
+        "2027-1-9.txt 2027-1-10.txt changes/*",
+        "2026/12/31/part 2027/01/01/part changes",
+        "2027/01/9.txt 2027/01/10.txt changes",
         "night1 night2 changes/night?"
       })
   void theChangesOfALaterDayReplaceThoseOfAnEarlier(String earlier, String later, String path) {
@@ -193,6 +200,11 @@ class AskedForTest {
         "part-0 part-1 changes/part-*",
         "nofollow=true/a nofollow=false/a changes/*/",
         "day=1/000000_0 day=1/000001_0 changes/*/*",
+        "2027-01-04-part-0 2027-01-04-part-1 changes/*",
+        "links-2027-01-04-00000 links-2027-01-04-00001 changes/*",
+        "20270104-1111-4111-8111-11111111111a 20270105-1111-4111-8111-11111111111a changes/*",
+        "2027/01/04/0 2027/01/04/1 changes",
+        "0999 2027 changes/*",
         "a b changes"
       })
   void thePartsOfOneBatchOfChangesAddUp(String one, String other, String path) {
@@ -212,6 +224,11 @@ class AskedForTest {
         "mon.tsv tue.tsv changes/*.tsv",
         "day=mon/a day=tue/a changes",
         "day=31-12-2026/a day=01-01-2027/a changes",
+        "04-01-2027.txt 05-01-2027.txt changes",
+        "links_04Jan2027 links_05Jan2027 changes",
+        "2027-W01 2027-W02 changes/*",
+        "links-1799020800 links-1799107200 changes/*",
+        "2027-01-04_0000 2027-01-04_0001 changes",
         "day=1/a late changes"
       })
   void changesWhoseOrderIsNotClearAreRefused(String one, String other, String path) {

@@ -212,4 +212,13 @@ class InlinksTest {
     assertThat(tester.run(() -> copy).lines())
         .containsExactlyInAnyOrder("1 [] 1", "1 [] 2", "2 [1] 3 1", "4 [3,1,2] 4 3 1 2");
   }
+
+  @Test
+  void whiteSpaceOfAnyScriptBecomesSingleSpaces() {
+    tester.file(
+        "links.csv", "src,dst,anchor\n1,2,a\u3000\u2028b\n1,2," + "\u00a0".repeat(9) + "\n");
+
+    assertThat(run("links.csv --header --anchor anchor --output-format tsv").lines())
+        .contains("2\t1\ta b");
+  }
 }

@@ -142,6 +142,41 @@ class LinkRulesTest {
         .hasMessageContaining("whose order is not clear");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"to-url,from-url~new,old", "target.url,source.url~new,old", ",from,to~0,old,new"})
+  void headerOfRedirectsIsUnderstoodAsThatOfLinksIs(String table) {
+    tester.file("links", "a old\n").file("moved.csv", table.replace('~', '\n'));
+
+    assertThat(rank("--input=links --ids=text --redirects=moved.csv").byKey())
+        .containsOnlyKeys("a", "new");
+  }
+
+  @Test
+  void headerOfRedirectsThatSuggestsAnotherOrderIsRefused() {
+    assertThatThrownBy(
+            () -> headerOfRedirectsIsUnderstoodAsThatOfLinksIs("moved_to,moved_from~new,old"))
+        .hasMessageContaining("moved_to");
+  }
+
+  @Test
+  void headerOfVerticesMayHaveAHyphen() {
+    tester.file("links", "src dst\na b\n").file("pages", "page-url\nc\n");
+
+    assertThat(rank("--input=links --header --ids=text --vertices=pages").byKey())
+        .containsOnlyKeys("a", "b", "c");
+  }
+
+  @Test
+  void wholeFloatsAreIdsInSetsOfSeeds() {
+    tester
+        .file("links", "1 2\n2 12345678\n")
+        .file("floats.csv", "news,1,1\nnews,2.0,1\nnews,1.2345678E7,2\nnews,1.5,9\n")
+        .file("whole.csv", "news,1,1\nnews,2,1\nnews,12345678,2\n");
+
+    assertSame(rank("--input=links --seeds=floats.csv"), rank("--input=links --seeds=whole.csv"));
+  }
+
   @Test
   void aLatestRecordMayLeaveOutItsWeight() {
     tester.file("log", "src dst day weight\n1 2 5 3\n1 3 6\n").file("clean", "1 3\n");

@@ -47,6 +47,19 @@ class PagesWithoutLinksTest {
         .containsExactly("a", "a>b0", "a>b1", "b0", "b1", "empty", "null");
   }
 
+  @Test
+  void watPageInAngleBracketsMayHaveALongDataLink() throws IOException {
+    String json =
+        """
+        {"Envelope":{"WARC-Header-Metadata":{"WARC-Type":"response","WARC-Target-URI":"<http://a.com/>"},
+        "Payload-Metadata":{"HTTP-Response-Metadata":{"HTML-Metadata":{"Links":[
+        {"path":"A@/href","url":"x"},{"path":"A@/href","url":"data:%s"}]}}}}}"""
+            .formatted("A".repeat(20_000));
+
+    assertThat(Read.graph(wat(json), "--columns=url,outlinks", "--normalize"))
+        .containsExactly("http://a.com/", "http://a.com/>http://a.com/x", "http://a.com/x");
+  }
+
   private Path wat(String json) throws IOException {
     return Files.writeString(
         directory.resolve("a.warc.wat"),

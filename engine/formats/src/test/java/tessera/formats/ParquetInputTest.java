@@ -14,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.function.UnaryOperator;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.column.ParquetProperties.WriterVersion;
 import org.apache.parquet.compression.CompressionCodecFactory;
@@ -283,15 +286,62 @@ class ParquetInputTest {
         .hasMessageContaining("UTF-8");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4})
+  void namedRangeIndexOfPandasIsAColumnIfItFitsTheRows(int rows) throws IOException {
+    Path file = directory.resolve("frame.parquet");
+    MessageType schema = MessageTypeParser.parseMessageType("message m { required int64 dst; }");
+    String pandas =
+        """
+        {"index_columns": [{"kind": "range", "name": "src", "start": 10, "stop": 15, "step": 2}]}""";
+    try (var writer =
+        writerOf(file, schema)
+            .withExtraMetaData(Map.of("pandas", pandas))
+            .withRowGroupRowCountLimit(2)
+            .build()) {
+      for (long row = 0; row < rows; row++) {
+        writer.write(new SimpleGroup(schema).append("dst", row));
+      }
+    }
+
+    if (rows == 3) {
+      assertThat(Read.links(file, 20)).containsExactly("10 0", "12 1", "14 2");
+      assertThat(Read.graph(file)).contains("14>2");
+    } else {
+      assertThatThrownBy(() -> Read.links(file, 20)).hasMessageContaining("expected the columns");
+    }
+  }
+
+  @Test
+  void lz4PagesMayLackHadoopsFraming() throws IOException {
+    Path file = directory.resolve("early-arrow.parquet");
+    var plain =
+        new OnlyNamed(
+            CompressionCodecName.LZ4, LZ4Factory.safeInstance().fastCompressor()::compress);
+    try (var writer =
+        writerOf(file, SCHEMA)
+            .withCompressionCodec(CompressionCodecName.LZ4)
+            .withCodecFactory(plain)
+            .build()) {
+      writer.write(new SimpleGroup(SCHEMA).append("src", 1L).append("dst", 2L));
+    }
+
+    assertThat(Read.links(file, 1 << 20)).containsExactly("1 2");
+  }
+
   private static ExampleParquetWriter.Builder writerOf(Path file, MessageType schema) {
     return ExampleParquetWriter.builder(new LocalOutputFile(file))
         .withConf(new PlainParquetConfiguration())
         .withType(schema);
   }
 
-  /** Marks pages with a codec whose library is not here, and leaves them as they are. */
-  private record OnlyNamed(CompressionCodecName getCodecName)
+  /** Marks pages with a codec, but does not use its library. */
+  private record OnlyNamed(CompressionCodecName getCodecName, UnaryOperator<byte[]> packer)
       implements CompressionCodecFactory, CompressionCodecFactory.BytesInputCompressor {
+    OnlyNamed(CompressionCodecName name) {
+      this(name, UnaryOperator.identity());
+    }
+
     @Override
     public BytesInputCompressor getCompressor(CompressionCodecName name) {
       return this;
@@ -303,8 +353,8 @@ class ParquetInputTest {
     }
 
     @Override
-    public BytesInput compress(BytesInput page) {
-      return page;
+    public BytesInput compress(BytesInput page) throws IOException {
+      return BytesInput.from(packer.apply(page.toInputStream().readAllBytes()));
     }
 
     @Override

@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import tessera.api.FileInput;
+import tessera.api.Input;
 import tessera.api.Points;
 import tessera.formats.vectors.PointTable;
 
@@ -16,7 +17,11 @@ final class PointWorkers extends InlineWorkers<PointTable> {
   }
 
   PointWorkers(Points points, int workers) {
-    super(() -> new PointTable(points, Storage.files(), localFiles()), workers);
+    this(points, List.of(), workers);
+  }
+
+  PointWorkers(Points points, List<Input<?>> allInputs, int workers) {
+    super(() -> new PointTable(points, allInputs, Storage.files(), localFiles()), workers);
   }
 
   /** Every point, at the place of its number. */

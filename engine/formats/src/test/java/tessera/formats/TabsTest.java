@@ -88,6 +88,46 @@ class TabsTest {
         .containsExactly("a|b|1.0", "c|d|1.0");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "0,2 ! a>b>2027-01-05 10:00:00~a>c>2027-01-05 09:00:00 +0100 ! a|2027-01-05 10:00:00~a|2027-01-05 09:00:00 +0100",
+        "0,2 ! a>two words>b~c>>d ! a|b~c|d",
+        "0,1 ! new york>rome~a>b ! new york|rome~a|b",
+        "0,1 ! a>>b~a_long_id>c ! a|b~a_long_id|c",
+        "0,2 ! a>x b~c>y d ! a|b~c|d",
+        "0,1 ! a,b,2027-01-04 12:00:00~c,d,2027-01-04 12:00:00 ! a|b~c|d",
+        "0,1 ! a;b;two words~c;d;and three more ! a|b~c|d",
+        "0,1 ! a a\001b~c c\001d ! a a|b~c c|d",
+        "0,1 ! 1,2,3 4,5,6 ! 1,2,3|4,5,6"
+      })
+  void spaceWithinAFieldDoesNotShiftChosenColumns(String columns, String text, String edges)
+      throws IOException {
+    for (int splitBytes : new int[] {1, 100}) {
+      assertThat(
+              Read.texts(file(text), Read.input("part-0", "--columns", columns), splitBytes)
+                  .lines())
+          .containsExactly((edges.replace("~", "|1.0~") + "|1.0").split("~", -1));
+    }
+  }
+
+  @Test
+  void columnsThatMayBeBetweenTabsOrBlanksAreRefused() throws IOException {
+    OneFile text = file("a>b 2~c>d");
+
+    assertThatThrownBy(() -> Read.texts(text, Read.input("part-0", "--columns=0,1"), 100))
+        .hasMessageContaining("--separator tab");
+    assertThat(
+            Read.texts(text, Read.input("part-0", "--columns=0,1", "--separator=space"), 100)
+                .lines())
+        .containsExactly("a|b|1.0", "c|d|1.0");
+    assertThat(
+            Read.numbers(file("1>2 5"), Read.input("part-0", "--columns=0,1"), 100, Columns.LINKS)
+                .lines())
+        .containsExactly("1 2");
+  }
+
   @Test
   void textIdsMayHaveSpaces() throws IOException {
     FileInput input = Read.input("a.tsv", "--max-bad-records", "1");

@@ -12,8 +12,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.parquet.example.data.Group;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -135,6 +137,42 @@ class VectorFormatsTest {
     ParquetTableTest.write(
         directory.resolve("a.parquet"), fields, List.of(dense, sparse(1, 4), sparse(0, 5)));
     assertThat(read(option.isEmpty() ? new String[0] : new String[] {option})).isEqualTo(VECTORS);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"csv, --header", "jsonl, --ids=numbers", "parquet, '--columns=id,d8..d10'"})
+  void dimensionsGoByTheirNamesInEveryFile(String format, String option) throws IOException {
+    writeWide("a." + format, "id", "d8", "d9", "d10");
+    writeWide("b." + format, "d10", "d8", "d9", "id");
+
+    assertThat(read(option)).hasSize(2).containsOnly(List.of(8f, 9f, 10f));
+  }
+
+  @Test
+  void filesThatShareOnlySomeDimensionsAreRefused() throws IOException {
+    writeWide("a.parquet", "d8", "d9");
+    writeWide("b.parquet", "d9", "d10");
+
+    assertThatThrownBy(this::read).hasMessageContainingAll("b.parquet", "columns", "d10");
+  }
+
+  @Test
+  void secondInputOfAJobGetsTheOrderOfTheFirst() throws IOException {
+    Points first = new Points(0, "vectors", Read.input(writeWide("a.parquet", "d8", "d9")), false);
+    Points second =
+        new Points(1, "centroids", Read.input(writeWide("b.parquet", "d9", "d8")), false);
+    PointWorkers workers = new PointWorkers(second, List.of(first, second), 1);
+
+    workers.load(Optional.empty(), 0);
+
+    assertThat(workers.points()).containsExactly(List.of(8f, 9f));
+  }
+
+  private Path writeWide(String file, String... columns) throws IOException {
+    return TableWriter.write(
+        directory.resolve(file),
+        Stream.of(columns).map(name -> TableWriter.Type.LONG.named(name)).toList(),
+        List.of(Map.of("id", 1L, "d8", 8L, "d9", 9L, "d10", 10L)));
   }
 
   private static Consumer<Group> sparse(int index, double value) {

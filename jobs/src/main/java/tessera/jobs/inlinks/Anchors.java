@@ -27,7 +27,7 @@ final class Anchors {
   private static final int HEADER_LONGS = 3;
   private static final int PIECE_BYTES = 3 * Long.BYTES;
   private static final int HASH_BITS = Long.SIZE - Byte.SIZE;
-  private static final Pattern GAPS = Pattern.compile("[\\s\\p{Cntrl}]+");
+  private static final Pattern GAPS = Pattern.compile("[\\p{IsWhite_Space}\\p{Cc}]+");
 
   final Mailbox pieces;
 

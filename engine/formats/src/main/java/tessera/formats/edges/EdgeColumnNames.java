@@ -1,5 +1,6 @@
 package tessera.formats.edges;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -81,6 +82,35 @@ final class EdgeColumnNames {
         : Optional.empty();
   }
 
+  /** Whether a line is a header such as {@code to-url,from-url} or {@code moved_to,moved_from}. */
+  static boolean nameBothEnds(List<String> names) {
+    if (String.join("", names).matches("(?s).*[0-9/].*")) {
+      return false;
+    }
+    return sourceAndTarget(names).isPresent()
+        || !Collections.disjoint(besideWord(names, SOURCE_WORD), besideWord(names, TARGET_WORD));
+  }
+
+  /** The other words of each name that has such a word. */
+  private static List<List<String>> besideWord(List<String> names, Pattern word) {
+    // With a dot it may be a host, such as target.com.
+    return names.stream()
+        .filter(name -> !name.contains("."))
+        .map(EdgeColumnNames::wordsIn)
+        .filter(words -> words.stream().anyMatch(word.asMatchPredicate()))
+        .map(words -> words.stream().filter(word.asMatchPredicate().negate()).toList())
+        .toList();
+  }
+
+  /** Whether it is a name such as {@code page-url}. */
+  static boolean namesIds(String name) {
+    return name.matches("(?i)(?=[a-z])" + IDS + "([-.]" + IDS + ")+");
+  }
+
+  private static List<String> wordsIn(String name) {
+    return Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+  }
+
   private static List<Integer> matching(List<String> names, Pattern name) {
     return IntStream.range(0, names.size())
         .filter(
@@ -99,8 +129,7 @@ final class EdgeColumnNames {
     boolean three = names.size() == 3;
     for (int column = 0; column < names.size(); column++) {
       String name = names.get(column);
-      List<String> words =
-          Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+      List<String> words = wordsIn(name);
       boolean source = words.stream().anyMatch(SOURCE_WORD.asMatchPredicate());
       boolean target = words.stream().anyMatch(TARGET_WORD.asMatchPredicate());
       boolean notAnId = isWeight(name) || ROW_NUMBER.matcher(name).matches();

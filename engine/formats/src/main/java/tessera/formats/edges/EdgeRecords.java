@@ -190,6 +190,20 @@ abstract sealed class EdgeRecords implements RecordSink {
   }
 
   @Override
+  public final boolean skipsColumns() {
+    return !split.settings().columns().isEmpty()
+        || (kind.areEdges() && !options.filterColumns().isEmpty());
+  }
+
+  @Override
+  public final boolean knowsHeader(List<String> names) {
+    return !rules.isEarlier()
+        && (kind.areEdges()
+            ? EdgeColumnNames.nameBothEnds(names)
+            : names.size() == 1 && EdgeColumnNames.namesIds(names.getFirst()));
+  }
+
+  @Override
   public final boolean needsSeveralFields() {
     return kind.areEdges() || kind == Columns.VALUES;
   }
@@ -352,7 +366,10 @@ abstract sealed class EdgeRecords implements RecordSink {
     List<String> advice = new ArrayList<>();
     String[] values = line.substring(1, line.length() - 1).strip().split("[ \t,]+", -1);
     if (this instanceof NumericIds && !line.matches("\"[-0-9.\\s,]*\"")) {
-      advice.add("if the ids are not numbers, add --ids text");
+      advice.add(
+          kind.areEdges() || kind == Columns.VERTICES
+              ? "if the ids are not numbers, add --ids text"
+              : "the graph's ids are numbers, so these must be too, unless its links are read with --ids text");
     }
     if (kind.areEdges() && split.settings().columns().isEmpty() && values.length > 2) {
       advice.add("if there are other columns, choose source, target and weight with --columns");

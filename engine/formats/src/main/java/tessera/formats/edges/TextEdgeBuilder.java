@@ -83,6 +83,13 @@ final class TextEdgeBuilder {
 
   /** Returns false, and adds nothing, if the edge lies within a group or leads to no URL. */
   boolean addEdge(byte[] text, int start, int end, double weight) {
+    // What is no URL, such as an image in a data: link, is dropped however long it is.
+    if (normalizes
+        && end - start > TextEdges.LONGEST_ID_BYTES
+        && !NormalUrls.normalize(given.set(text, start, end - start))) {
+      noUrls++;
+      return false;
+    }
     checkLength(end - start);
     targetHasNoGroup = true;
     boolean isPage = take(text, start, end);

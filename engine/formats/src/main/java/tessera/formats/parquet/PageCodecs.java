@@ -4,6 +4,8 @@ import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
 import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.bytes.BytesInput;
 import org.apache.parquet.compression.CompressionCodecFactory;
@@ -60,6 +62,15 @@ final class PageCodecs implements CompressionCodecFactory {
     try (InputStream in =
         new Codecs().decompress(Compression.HADOOP_LZ4, ByteBufferInputStream.wrap(page))) {
       return in.readNBytes(into, 0, bytes);
+    } catch (IOException framed) {
+      // Early releases of Arrow wrote one bare block under the same codec's name.
+      try {
+        return LZ4Factory.fastestInstance()
+            .safeDecompressor()
+            .decompress(page.array(), page.arrayOffset(), page.limit(), into, 0, bytes);
+      } catch (LZ4Exception _) {
+        throw framed;
+      }
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -40,7 +41,9 @@ final class ParquetColumns {
   private final List<Column> nested = new ArrayList<>();
   private final Schema schema;
 
-  ParquetColumns(Split split, MessageType all) {
+  private final Optional<RangeIndex> index;
+
+  ParquetColumns(Split split, MessageType all, Optional<RangeIndex> inFooter) {
     String location = split.location();
     this.all = all;
     if (all.getFields().isEmpty()) {
@@ -48,6 +51,11 @@ final class ParquetColumns {
     }
     Column root = new Column(new Schema.Field("", ValueType.NESTED, ""), List.of(), 0, -1);
     all.getFields().forEach(field -> top.add(describe(field, field.getName(), root)));
+    index = inFooter.filter(range -> !all.containsField(range.name()) && split.part().isEmpty());
+    index.ifPresent(
+        range ->
+            top.add(
+                new Column(new Schema.Field(range.name(), ValueType.INT64, ""), List.of(), 0, -1)));
     split
         .part()
         .ifPresentOrElse(
@@ -125,6 +133,11 @@ final class ParquetColumns {
   /** Whether a column of the file's table is one of the file's own. */
   boolean stores(int column) {
     return column < top.size() + nested.size() && !get(column).path.isEmpty();
+  }
+
+  /** The index that this column is, if it is one. */
+  Optional<RangeIndex> indexAt(int column) {
+    return index.filter(_ -> column == top.size() - 1);
   }
 
   /** By its number in the schema. */

@@ -89,8 +89,13 @@ public final class ParquetRecords implements RecordFormat {
           while (decode(input, () -> rows.fill(batch, stored))) {
             for (int at = 0; at < selection.columns().size(); at++) {
               int column = selection.columns().get(at);
+              Optional<RangeIndex> index = columns.indexAt(column);
               for (int record = 0; !columns.stores(column) && record < batch.count(); record++) {
-                table.fill(column, batch, batch.column(at), record);
+                if (index.isPresent()) {
+                  index.get().fill(batch, batch.column(at), record);
+                } else {
+                  table.fill(column, batch, batch.column(at), record);
+                }
               }
             }
             batch.flush();
@@ -272,8 +277,16 @@ public final class ParquetRecords implements RecordFormat {
     return decode(input, () -> ParquetFileReader.open(new SplitFile(input), options.build()));
   }
 
-  private static ParquetColumns columnsOf(OpenSplit input, ParquetFileReader reader) {
-    return new ParquetColumns(input.split, reader.getFileMetaData().getSchema());
+  private static ParquetColumns columnsOf(OpenSplit input, ParquetFileReader reader)
+      throws IOException {
+    Optional<RangeIndex> index =
+        decode(input, () -> RangeIndex.in(reader.getFileMetaData().getKeyValueMetaData()));
+    boolean counts =
+        index.isPresent()
+            && !input.rules.isEarlier()
+            && index.get().fits(checkedRows(input, reader));
+    return new ParquetColumns(
+        input.split, reader.getFileMetaData().getSchema(), index.filter(_ -> counts));
   }
 
   private static ParquetReadOptions.Builder options() {

@@ -39,6 +39,11 @@ class ParsingSink<T> implements RecordSink {
   }
 
   @Override
+  public boolean skipsColumns() {
+    return !source.files().columns().isEmpty();
+  }
+
+  @Override
   public boolean needsSeveralFields() {
     return source.columns().size() > 1;
   }

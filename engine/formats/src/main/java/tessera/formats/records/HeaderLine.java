@@ -94,7 +94,9 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     boolean placed = split.settings().header() == FileInput.Header.AFTER_COMMENTS;
     boolean optional =
         split.settings().header() == FileInput.Header.DETECTED || (placed && sink.mayLackHeader());
-    if (optional && !(line.isWords() && sink.mayBeHeader(line.names))) {
+    if (optional
+        && !(line.isWords() && sink.mayBeHeader(line.names))
+        && !sink.knowsHeader(line.names)) {
       return NONE;
     }
     if (!placed && !lastComment.names.isEmpty()) {

@@ -20,7 +20,7 @@ import tessera.formats.compression.Compression;
  * which is worth a retry, just as they report damage, which is not.
  */
 public final class OpenSplit implements Closeable {
-  private static final int HEAD_BYTES = 1 << 15;
+  static final int HEAD_BYTES = 1 << 15;
 
   public final Split split;
   public final long fileBytes;

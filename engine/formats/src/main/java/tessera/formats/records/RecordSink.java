@@ -53,11 +53,21 @@ public interface RecordSink {
     return true;
   }
 
+  /** Whether a first line of these names is a header there, even if they are not plain words. */
+  default boolean knowsHeader(List<String> names) {
+    return false;
+  }
+
   /** Called first. */
   default void useRules(InputRules rules) {}
 
   /** Whether any words make a record, so that a line which is meant as none may pass for one. */
   default boolean hasTextIds() {
+    return false;
+  }
+
+  /** Whether the user chose the columns, so that a line may have others. */
+  default boolean skipsColumns() {
     return false;
   }
 

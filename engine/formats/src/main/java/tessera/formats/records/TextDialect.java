@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.formats.records.RecordSink.TextLayout;
@@ -29,7 +31,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   private static final int SAMPLED_LINES = 64;
 
   /** Some of the first lines may be bad records. */
-  private static final double NEARLY_ALL = 0.8;
+  static final double NEARLY_ALL = 0.8;
 
   /** The earlier ones are never part of a field. */
   private static final String SEPARATORS = "\t\001;|, ";
@@ -40,6 +42,9 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   private static final Pattern OTHER_COMMENT = Pattern.compile("(%|//|;|--)(\\1|\\s)");
   private static final Pattern SPACED_COMMAS = Pattern.compile("[^\\s,]+( ?, +[^\\s,]+)+ *");
   private static final Pattern DECIMAL_COMMA = Pattern.compile("[^;]+;[^;]+;-?[0-9]+,[0-9]+");
+  private static final Pattern TIME =
+      Pattern.compile(
+          "\\d\\d?[-/.]\\d\\d?[-/.]\\d{1,4} \\d\\d?:\\d\\d[:.\\d]*( ([-+]\\d\\d:?[034][05]|UTC|GMT|[AP]M)\\b)?");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
 
   static TextDialect of(OpenSplit input, TextFormat format, RecordSink sink) throws IOException {
@@ -68,11 +73,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
       refuseOtherComments(input, head);
     }
 
-    List<String> lines =
-        head.lines()
-            .filter(line -> !line.isBlank() && line.charAt(0) != comment)
-            .limit(SAMPLED_LINES)
-            .toList();
+    List<String> lines = firstLines(head, comment);
     char separator = !given.isEmpty() ? given.charAt(0) : separatorIn(lines, usual, sink);
     if (rows && !format.csv()) {
       if (given.isEmpty() && separator != HIVE) {
@@ -99,6 +100,19 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     }
     boolean padded = separator != ' ' && isPadded(lines, separator, settings);
     return new TextDialect(InputKind.CSV, separator, comment, separator != HIVE, padded);
+  }
+
+  /** The lines that decide, without the spaces within times, which separate nothing. */
+  static List<String> firstLines(String head, int comment) {
+    boolean isCut =
+        head.length() >= OpenSplit.HEAD_BYTES - TextWindow.BYTE_ORDER_MARK_BYTES
+            && head.contains("\n");
+    return (isCut ? head.substring(0, head.lastIndexOf('\n')) : head)
+        .lines()
+        .filter(line -> !line.isBlank() && line.charAt(0) != comment)
+        .limit(SAMPLED_LINES)
+        .map(line -> TIME.matcher(line).replaceAll(time -> time.group().replace(' ', '_')))
+        .toList();
   }
 
   boolean isCsv() {
@@ -144,6 +158,8 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
       return lines.stream().anyMatch(line -> has(line, HIVE)) ? HIVE : usual;
     } else if (!sink.needsSeveralFields()) {
       return usual;
+    } else if (nearlyAll(lines, line -> has(line, HIVE) && !has(line, '\t'))) {
+      return HIVE;
     } else if (usual != ',' && nearlyAll(lines, SPACED_COMMAS.asMatchPredicate())) {
       return ',';
     } else if (usual == ','
@@ -155,7 +171,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         line -> usual == ',' ? has(line, ',') : has(line, ' ') || has(line, '\t');
     boolean mostHaveUsual = 2 * lines.stream().filter(hasUsual).count() >= lines.size();
     if (mostHaveUsual && hasUsual.test(lines.getFirst())) {
-      return usual;
+      return usual == ' ' && sink.skipsColumns() ? separatorBeforeText(lines) : usual;
     }
     int[] found =
         SEPARATORS
@@ -168,6 +184,32 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         found.length == 1
             || (found.length > 1 && (found[0] < ' ' || (found.length == 2 && found[1] == ' ')));
     return clear ? (char) found[0] : usual;
+  }
+
+  /**
+   * The spaces may all be in a later column, such as a title. Then every line has as many of
+   * another separator, from its first word on, but its first two words are not alike in that.
+   */
+  private static char separatorBeforeText(List<String> lines) {
+    for (char other : ";|,".toCharArray()) {
+      ToLongFunction<String> count =
+          text ->
+              QUOTED.matcher(text).replaceAll("_").chars().filter(each -> each == other).count();
+      long expected = count.applyAsLong(lines.getFirst());
+      Predicate<String> fits =
+          line -> {
+            long[] inWords =
+                Stream.of((line.strip() + " ").split(" +", 3)).mapToLong(count).toArray();
+            return !has(line, '\t')
+                && count.applyAsLong(line) == expected
+                && inWords[0] > 1
+                && inWords[0] != inWords[1];
+          };
+      if (nearlyAll(lines, fits)) {
+        return other;
+      }
+    }
+    return ' ';
   }
 
   /** R quotes all names, and those fields that are not numbers. */

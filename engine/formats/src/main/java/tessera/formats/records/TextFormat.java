@@ -113,7 +113,11 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
         header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT, "")).toList();
     Schema.Format format = dialect.isCsv() ? Schema.Format.CSV : Schema.Format.TEXT;
     Selection selection = sink.select(new Schema(split.location(), format, fields, List.of()));
-    boolean tabs = header.tabSeparated() || dialect.isTsv() || sink.expectsTabs();
+    boolean tabs =
+        header.tabSeparated()
+            || dialect.isTsv()
+            || sink.expectsTabs()
+            || (fields.isEmpty() && linesShowTabs(input, dialect, selection, sink));
     if (dialect.isCsv()) {
       new CsvReader(window, dialect, split).read(split.start(), end, selection, sink, log);
     } else if (sink.textLayout() == TextLayout.LINES) {
@@ -135,6 +139,20 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
                           dialect.comment()));
       window.parseLines(end, parser, log);
     }
+  }
+
+  private boolean linesShowTabs(
+      OpenSplit input, TextDialect dialect, Selection selection, RecordSink sink)
+      throws IOException {
+    return dialect.kind() == InputKind.TEXT
+        && sink.skipsColumns()
+        && !input.rules.isEarlier()
+        && input.split.settings().syntax().separator().isEmpty()
+        && TabsOrBlanks.areTabs(
+            input.split.location(),
+            TextDialect.firstLines(input.head(compression), dialect.comment()),
+            selection,
+            sink.hasNumericIds());
   }
 
   /** Release 0.1.0 honoured tabs among words only where there were unread columns. */

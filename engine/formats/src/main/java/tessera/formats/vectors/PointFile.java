@@ -13,7 +13,8 @@ import tessera.protocol.Since;
  * @param count how many it holds; a truncated one counts, so that some partition reports it
  * @param headerBytes where the first vector starts, if they are packed
  * @param columns for {@link Encoding#PARQUET}, the position of the ids if there are any, and then
- *     that of the vectors
+ *     that of the vectors. For {@link Encoding#RECORDS}, those of the dimensions, if they are not
+ *     in the order of the first file
  * @param byColumn whether packed elements are in Fortran's order: the first of every vector, and so
  *     on
  * @param piece present if its vectors were counted by reading them. The count is then of the good

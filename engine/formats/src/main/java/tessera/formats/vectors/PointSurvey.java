@@ -2,12 +2,15 @@ package tessera.formats.vectors;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.api.BadInputException;
 import tessera.api.Output;
@@ -19,6 +22,7 @@ import tessera.formats.generate.Recipes;
 import tessera.formats.records.Footer;
 import tessera.formats.records.FormatOption;
 import tessera.formats.records.InputKind;
+import tessera.formats.records.Printable;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
@@ -37,7 +41,20 @@ final class PointSurvey {
   private final Points points;
   private final Consumer<String> notes;
 
+  private final List<Points> earlierInputs;
+
+  /** The names of the dimensions in their order, once a file has given them any. */
+  private List<String> names = List.of();
+
   PointSurvey(FileStore store, Points points, Consumer<String> notes) {
+    this(store, points, List.of(), notes);
+  }
+
+  /**
+   * Dimensions get the order that they have in an earlier input of the job, if that has them all.
+   */
+  PointSurvey(FileStore store, Points points, List<Points> earlierInputs, Consumer<String> notes) {
+    this.earlierInputs = earlierInputs;
     this.store = store;
     this.points = points;
     this.notes = notes;
@@ -129,7 +146,7 @@ final class PointSurvey {
             lists ? Encoding.PARQUET : Encoding.RECORDS,
             footer.map(Footer::rows).orElse(UNCOUNTED),
             0,
-            lists ? columns.all() : List.of());
+            lists ? columns.all() : reordered(columns.dimensionsIn(schema), file.location()));
     Optional<ValueType> idType =
         columns.id().stream()
             .mapToObj(
@@ -148,6 +165,46 @@ final class PointSurvey {
       length = dimensions > 0 ? dimensions : commonestLength(vectors, found.get().start());
     }
     return Optional.of(PointFiles.of(vectors, length, idType));
+  }
+
+  /** A file's columns in the order of the input's dimensions, or none if they have that order. */
+  private List<Integer> reordered(Map<String, Integer> own, String location) throws IOException {
+    List<String> ownNames = List.copyOf(own.keySet());
+    if (names.isEmpty() && !own.isEmpty()) {
+      names = orderOf(ownNames);
+    }
+    if (names.equals(ownNames)
+        || names.size() != own.size()
+        || Collections.disjoint(names, own.keySet())) {
+      return List.of();
+    }
+    if (!own.keySet().containsAll(names)) {
+      Set<String> others = new TreeSet<>(ownNames);
+      names.forEach(others::remove);
+      throw new BadInputException(
+          "%s: its dimensions have some of the names that those of the first file have, but also the columns %s; choose the same in all with --columns"
+              .formatted(location, Printable.of(String.join(", ", others))));
+    }
+    return names.stream().map(name -> Objects.requireNonNull(own.get(name))).toList();
+  }
+
+  private List<String> orderOf(List<String> own) throws IOException {
+    for (Points other : earlierInputs) {
+      for (FileStore.Entry file : PointFiles.filesOf(PointFiles.blocks(store, other))) {
+        if (PackedVectors.describe(store, file, 0).isPresent()) {
+          break;
+        }
+        Optional<Set<String>> theirs =
+            RecordVectors.describe(records, file, other.files())
+                .map(found -> found.start().columns().dimensionsIn(found.schema()).keySet());
+        if (theirs.equals(Optional.of(Set.copyOf(own)))) {
+          return List.copyOf(theirs.get());
+        } else if (theirs.isPresent()) {
+          break;
+        }
+      }
+    }
+    return own;
   }
 
   private int commonestLength(PointFile file, RecordVectors.Start start) throws IOException {

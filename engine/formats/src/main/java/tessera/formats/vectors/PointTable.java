@@ -129,7 +129,12 @@ public final class PointTable implements KernelInput {
       return recorded.get();
     }
     List<Split> blocks = PointFiles.blocks(store, points);
-    PointFiles described = new PointSurvey(store, points, steps::note).describe(blocks);
+    List<Points> earlier =
+        otherInputs.stream()
+            .filter(input -> input instanceof Points && input.index() < points.index())
+            .map(Points.class::cast)
+            .toList();
+    PointFiles described = new PointSurvey(store, points, earlier, steps::note).describe(blocks);
     reserve(steps, described, /* mayRefuse= */ true);
     PointCounter.Counted counted = PointCounter.count(steps.tagged(COUNT), points, described);
     PointFiles input = counted.input();

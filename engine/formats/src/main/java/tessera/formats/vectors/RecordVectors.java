@@ -73,7 +73,16 @@ final class RecordVectors implements RecordSink {
       throws IOException {
     return file.encoding() == PointFile.Encoding.PARQUET
         ? Optional.of(new Start(VectorColumns.ofList(file.columns()), 0))
-        : describe(files, file.entry(), input).map(Described::start);
+        : describe(files, file.entry(), input)
+            .map(Described::start)
+            .map(
+                start ->
+                    file.columns().isEmpty()
+                        ? start
+                        : new Start(
+                            new VectorColumns(
+                                start.columns.id(), start.columns.shape(), file.columns()),
+                            start.fields));
   }
 
   /** Looks at the columns of a file, unless it has no records. */

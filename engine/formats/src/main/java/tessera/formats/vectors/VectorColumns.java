@@ -2,10 +2,14 @@ package tessera.formats.vectors;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -43,6 +47,8 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   /** The names of dimensions are alike but for a number, or are single letters. */
   private static final Pattern DIMENSION = Pattern.compile("(.*?)[0-9]+|\\p{L}");
 
+  private static final Pattern NUMBERED = Pattern.compile("(.*?)([0-9]{1,9})");
+
   /** The id, if there is one, and then the elements. */
   List<Integer> all() {
     return Stream.concat(id.stream().boxed(), elements.stream()).toList();
@@ -69,7 +75,7 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
       int first = schema.resolve("--columns", range < 0 ? item : item.substring(0, range));
       int last =
           range < 0 ? first : schema.resolve("--columns", item.substring(range + RANGE.length()));
-      IntStream.rangeClosed(first, last).forEach(columns::add);
+      columns.addAll(between(schema, first, last));
     }
     boolean hasId = requested.size() > 1;
     if (requested.isEmpty()) {
@@ -118,6 +124,44 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
         id,
         shape.get(),
         shape.get() == Shape.SPARSE ? partsOf(schema, elements.getFirst()) : List.copyOf(elements));
+  }
+
+  /** By position, unless that leaves out some of {@code d0..d11}, as when the names are sorted. */
+  private static List<Integer> between(Schema schema, int first, int last) {
+    List<Integer> placed = IntStream.rangeClosed(first, last).boxed().toList();
+    Matcher from = NUMBERED.matcher(schema.field(first).name());
+    Matcher to = NUMBERED.matcher(schema.field(last).name());
+    if (!from.matches() || !to.matches() || !from.group(1).equals(to.group(1))) {
+      return placed;
+    }
+    Map<Integer, Integer> numbered = new TreeMap<>();
+    for (int column = 0; column < schema.fields().size() + schema.nested().size(); column++) {
+      Matcher name = NUMBERED.matcher(schema.field(column).name());
+      if (name.matches() && name.group(1).equals(from.group(1))) {
+        numbered.put(Integer.parseInt(name.group(2)), column);
+      }
+    }
+    numbered
+        .keySet()
+        .removeIf(
+            number ->
+                number < Integer.parseInt(from.group(2)) || number > Integer.parseInt(to.group(2)));
+    return numbered.values().stream().allMatch(column -> column >= first && column <= last)
+        ? placed
+        : List.copyOf(numbered.values());
+  }
+
+  /**
+   * The columns of the dimensions by their names, in lower case. It is empty unless each has its
+   * own.
+   */
+  Map<String, Integer> dimensionsIn(Schema schema) {
+    Map<String, Integer> named = new LinkedHashMap<>();
+    elements.forEach(
+        column -> named.put(schema.field(column).name().toLowerCase(Locale.ROOT), column));
+    return shape == Shape.WIDE && schema.hasNames() && named.size() == elements.size()
+        ? named
+        : Map.of();
   }
 
   /** Tells a user which columns are read as what. */

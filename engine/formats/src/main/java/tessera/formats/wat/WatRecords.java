@@ -99,9 +99,9 @@ public final class WatRecords implements RecordFormat {
     JsonNode header = envelope.path("WARC-Header-Metadata");
     JsonNode response = envelope.path("Payload-Metadata").path("HTTP-Response-Metadata");
     JsonNode html = response.path("HTML-Metadata");
-    String base =
-        NormalUrls.resolve(
-            header.path("WARC-Target-URI").asText(), html.path("Head").path("Base").asText(""));
+    // Wget follows the grammar of WARC 1.0, which has it in angle brackets.
+    String url = header.path("WARC-Target-URI").asText().replaceFirst("^<(.*)>$", "$1");
+    String base = NormalUrls.resolve(url, html.path("Head").path("Base").asText(""));
     List<Link> links =
         html.path("Links")
             .valueStream()
@@ -114,7 +114,7 @@ public final class WatRecords implements RecordFormat {
                         link.path("text").asText("")))
             .toList();
     return new Page(
-        header.path("WARC-Target-URI").asText(null),
+        header.hasNonNull("WARC-Target-URI") ? url : null,
         header.path("WARC-Date").asText(null),
         response.path("Response-Message").path("Status").asText(null),
         links);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
@@ -33,6 +34,41 @@ public final class ChangeBatches {
               + "|"
               + UNIT
               + "[-_]?[0-9]+)");
+
+  /** A date anywhere in a name, with any time of day. */
+  private static final Pattern DATED =
+      Pattern.compile(
+          "(?i)(?<![0-9])(?<day>(?:19|20)[0-9]{2}"
+              + "(?:([-_.])(?:0?[1-9]|1[0-2])\\2(?:0?[1-9]|[12][0-9]|3[01])|(?:0[1-9]|1[0-2])(?:0[1-9]|[12][0-9]|3[01]))"
+              + ")(?:[-_t ]?[012][0-9](?:[-_:.h]?[0-5][0-9]){0,2})?(?![0-9])");
+
+  /** A date with its year last, whose day and month may be in either order. */
+  private static final Pattern YEAR_LAST =
+      Pattern.compile(
+          "(?i)(?:(?<![0-9])(?:[0-3]?[0-9]([-_.])[0-3]?[0-9]\\1|(?:0[1-9]|[12][0-9]|3[01]){2})"
+              + "|(?:[0-3]?[0-9][-_. ]?)?(?<![a-z])(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-_. ]?(?:[0-3]?[0-9][-_. ])?)(?:19|20)[0-9]{2}(?![0-9])");
+
+  /** After a date, no time of day has three or five digits, or over nine. */
+  private static final Pattern DATE_AND_PART =
+      Pattern.compile(
+          "((?:19|20)[0-9]{2}[-_.]?[01][0-9][-_.]?[0-3][0-9])[-_](?:[0-9]{3}|[0-9]{5}|0[0-9]{9,})$");
+
+  /** This may number a part, or be just after midnight. */
+  private static final Pattern TIME_OR_PART = Pattern.compile(".*[-_](?:00)?0001");
+
+  /** A year, or the seconds or milliseconds since 1970. */
+  private static final Pattern MAY_BE_TIME =
+      Pattern.compile(
+          "(?<![0-9])(?:(?:19|20)[0-9]{2}(?:[01][0-9])?|1[0-9]{9}(?:[0-9]{3})?)(?![0-9])");
+
+  /** Names that give a time only together, as in {@code 2027/01/04}. An hour is a directory. */
+  private static final Pattern NESTED_DATE =
+      Pattern.compile("(?<=/)(?:19|20)[0-9]{2}/[01]?[0-9]/[0-3]?[0-9](?:/[012][0-9](?=/))?(?=/|$)");
+
+  /** A UUID or a hash, whose digits mean nothing. */
+  private static final Pattern RANDOM =
+      Pattern.compile(
+          "(?i)[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|(?=[0-9a-f]*[0-9][a-f])[0-9a-f]{16,}");
 
   /** Its numbers, from the first to the last, tell which is the later. */
   private static final Pattern ORDERED = Pattern.compile("[^0-9]*([0-9]+|[0-9]{4}.*)");
@@ -80,19 +116,57 @@ public final class ChangeBatches {
   private static String timeOf(String file, int shared) {
     List<String> names = namesIn(file);
     StringBuilder time = new StringBuilder();
-    for (String name : names.subList(shared, names.size())) {
-      if (TIME.matcher(name).matches()) {
-        String spelt = name.replace("%3A", ":");
-        String padded =
-            NUMBER
-                .matcher(spelt)
-                .replaceAll(
-                    number ->
-                        "0".repeat(Math.max(0, 20 - number.group().length())) + number.group());
-        time.append(padded).append(ORDERED.matcher(spelt).matches() ? "/" : UNORDERED);
-      }
-    }
+    NESTED_DATE
+        .matcher(String.join("/", names))
+        .results()
+        .map(date -> date.group().replace('/', '-'))
+        .filter(DATED.asMatchPredicate())
+        .forEach(date -> time.append(sortable(date)));
+    names.subList(shared, names.size()).forEach(name -> time.append(timeIn(name)));
     return time.toString();
+  }
+
+  private static String timeIn(String name) {
+    String spelt = DATE_AND_PART.matcher(name).replaceFirst("$1").replace("%3A", ":");
+    // Any other column's value, such as a URL, may have a date in it.
+    String bare = spelt.contains("=") ? "" : RANDOM.matcher(spelt).replaceAll("x");
+    // A writer that adds a random id, as Trino does, stamps each part of a day with its own time.
+    Optional<String> date =
+        DATED
+            .matcher(bare)
+            .results()
+            .map(found -> bare.equals(spelt) ? found.group() : found.group("day"))
+            .findFirst();
+    if (date.filter(TIME_OR_PART.asMatchPredicate()).isPresent()) {
+      return date.get() + UNORDERED;
+    } else if (TIME.matcher(spelt).matches()) {
+      return sortable(spelt);
+    }
+    return date.map(ChangeBatches::sortable)
+        .or(
+            () ->
+                YEAR_LAST
+                    .matcher(bare)
+                    .results()
+                    .map(found -> found.group() + UNORDERED)
+                    .findFirst())
+        .orElse("");
+  }
+
+  private static String sortable(String time) {
+    return NUMBER
+            .matcher(time)
+            .replaceAll(
+                number -> "0".repeat(Math.max(0, 20 - number.group().length())) + number.group())
+        + (ORDERED.matcher(time).matches() ? "/" : UNORDERED);
+  }
+
+  /** The digits of a time do not make a name a part's, though a part may have a year's number. */
+  private static boolean areParts(List<String> names) {
+    return names.stream().allMatch(PART.asMatchPredicate())
+        && names.stream()
+            .map(name -> MAY_BE_TIME.matcher(DATED.matcher(name).replaceAll("x")).replaceAll("x"))
+            .anyMatch(PART.asMatchPredicate());
   }
 
   /** A glob may also have been meant to give one batch for each match. A directory is one input. */
@@ -108,9 +182,7 @@ public final class ChangeBatches {
               .map(names -> names.get(at))
               .distinct()
               .toList();
-      if (pattern.get(at).matches(".*[*?\\[{].*")
-          && matches.size() > 1
-          && !matches.stream().allMatch(PART.asMatchPredicate())) {
+      if (pattern.get(at).matches(".*[*?\\[{].*") && matches.size() > 1 && !areParts(matches)) {
         throw refusal(
             path,
             "matches %s and %s, whose names do not show whether one replaces the other"

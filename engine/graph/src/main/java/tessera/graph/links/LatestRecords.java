@@ -5,17 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
+import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Task;
 import tessera.formats.edges.Hindsight;
@@ -32,6 +36,9 @@ import tessera.internal.ByteSink;
 public final class LatestRecords implements Hindsight.Versions {
   /** A bucket is compared in parts of about this size, so that a large one needs no more memory. */
   private static final long PART_BYTES = 8 << 20;
+
+  private static final int MOST_PARTS = 128;
+  private static final int BLOCK_BYTES = 60 << 10;
 
   // How a version is encoded.
   private static final byte NULL = 0;
@@ -151,55 +158,105 @@ public final class LatestRecords implements Hindsight.Versions {
    * A bucket's task. The section of each split's number gets the ranges that are superseded there.
    */
   public static byte[] compare(Task task) {
-    List<Block> blocks = task.read(0, 1 + task.index());
-    long parts =
-        Math.ceilDiv(blocks.stream().mapToLong(block -> block.bytes().length()).sum(), PART_BYTES);
     Sections output = new Sections(task);
-    ByteSink range = new ByteSink(2 * Long.BYTES);
-    for (long part = 0; part < parts; part++) {
-      Map<String, Object> greatest = new HashMap<>();
-      forEachIn(
-          task,
-          blocks,
-          part,
-          parts,
-          entry -> {
-            String source = readText(entry);
-            Object version = readVersion(entry);
-            if (version != null) {
-              greatest.merge(source, version, (a, b) -> isLess(a, b) ? b : a);
-            }
-          });
-      forEachIn(
-          task,
-          blocks,
-          part,
-          parts,
-          entry -> {
-            Object latest = greatest.get(readText(entry));
-            Object version = readVersion(entry);
-            if (latest != null && (version == null || isLess(version, latest))) {
-              int split = entry.getInt();
-              range.clear();
-              range.write(entry.array(), entry.position(), 2 * Long.BYTES);
-              output.add(split, range);
-            }
-          });
-    }
+    compare(task, task.read(0, 1 + task.index()).stream().map(Block::bytes).toList(), 1, output);
     output.flush();
     return new byte[0];
   }
 
-  private static void forEachIn(
-      Task task, List<Block> blocks, long part, long parts, Consumer<ByteBuffer> reader) {
-    Sections.read(
+  /** Deals many entries to parts, by the digits of their hashes above the divisor. */
+  private static void compare(
+      Task task, List<LocalFile.Block<byte[]>> entries, long divisor, Sections output) {
+    long bytes = bytesOf(entries);
+    int count = Math.clamp(Math.ceilDiv(bytes, PART_BYTES), 1, MOST_PARTS);
+    if (count == 1) {
+      compareInMemory(task, entries, output);
+      return;
+    }
+    for (List<LocalFile.Block<byte[]>> part : deal(task, entries, divisor, count)) {
+      // A part that is hardly smaller has few sources, which take little memory.
+      if (count < MOST_PARTS || 2 * bytesOf(part) > bytes) {
+        compareInMemory(task, part, output);
+      } else {
+        compare(task, part, divisor * count, output);
+      }
+      part.forEach(LocalFile.Block::free);
+    }
+  }
+
+  private static long bytesOf(List<LocalFile.Block<byte[]>> blocks) {
+    return blocks.stream().mapToLong(LocalFile.Block::length).sum();
+  }
+
+  private static List<List<LocalFile.Block<byte[]>>> deal(
+      Task task, List<LocalFile.Block<byte[]>> entries, long divisor, int count) {
+    List<List<LocalFile.Block<byte[]>>> parts = new ArrayList<>();
+    List<ByteSink> buffers = new ArrayList<>();
+    while (parts.size() < count) {
+      parts.add(new ArrayList<>());
+      buffers.add(new ByteSink(64));
+    }
+    IntConsumer flush =
+        part -> {
+          ByteSink buffer = buffers.get(part);
+          parts.get(part).add(task.temporaryFile().append(buffer.array(), 0, buffer.length()));
+          buffer.clear();
+        };
+    Sections.readBytes(
         task,
-        blocks,
+        entries,
+        entry -> {
+          int start = entry.position();
+          int length = entry.getInt();
+          int part = (int) (Integer.toUnsignedLong(entry.getInt()) / divisor % count);
+          buffers.get(part).write(entry.array(), start, length);
+          entry.position(start + length);
+          if (buffers.get(part).length() >= BLOCK_BYTES) {
+            flush.accept(part);
+          }
+        });
+    IntStream.range(0, count).filter(part -> buffers.get(part).length() > 0).forEach(flush);
+    return parts;
+  }
+
+  private static void compareInMemory(
+      Task task, List<LocalFile.Block<byte[]>> entries, Sections output) {
+    Map<String, Object> greatest = new HashMap<>();
+    forEachIn(
+        task,
+        entries,
+        entry -> {
+          String source = readText(entry);
+          Object version = readVersion(entry);
+          if (version != null) {
+            greatest.merge(source, version, (a, b) -> isLess(a, b) ? b : a);
+          }
+        });
+    ByteSink range = new ByteSink(2 * Long.BYTES);
+    forEachIn(
+        task,
+        entries,
+        entry -> {
+          Object latest = greatest.get(readText(entry));
+          Object version = readVersion(entry);
+          if (latest != null && (version == null || isLess(version, latest))) {
+            int split = entry.getInt();
+            range.clear();
+            range.write(entry.array(), entry.position(), 2 * Long.BYTES);
+            output.add(split, range);
+          }
+        });
+  }
+
+  /** Shows each entry from its source on. */
+  private static void forEachIn(
+      Task task, List<LocalFile.Block<byte[]>> entries, Consumer<ByteBuffer> reader) {
+    Sections.readBytes(
+        task,
+        entries,
         entry -> {
           int end = entry.position() + entry.getInt();
-          if (Math.floorMod(entry.getInt(), parts) == part) {
-            reader.accept(entry);
-          }
+          reader.accept(entry.position(entry.position() + Integer.BYTES));
           entry.position(end);
         });
   }

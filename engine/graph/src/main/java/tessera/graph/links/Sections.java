@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Task;
 import tessera.internal.ByteSink;
@@ -50,11 +51,18 @@ public final class Sections {
 
   /** Calls the reader for each entry of a section, which it must consume. */
   public static void read(Task task, List<Block> section, Consumer<ByteBuffer> reader) {
+    readBytes(task, section.stream().map(Block::bytes).toList(), reader);
+  }
+
+  static void readBytes(
+      Task task, List<LocalFile.Block<byte[]>> blocks, Consumer<ByteBuffer> reader) {
     byte[] buffer = {};
-    for (Block block : section) {
+    for (LocalFile.Block<byte[]> block : blocks) {
       task.thread().checkAborted();
-      buffer = block.bytes().read(buffer);
-      for (ByteBuffer entries = ByteBuffer.wrap(buffer, 0, block.bytes().length());
+      // A block on the heap gives its own array, which must not become the next one's buffer.
+      buffer = buffer.length < block.length() ? new byte[block.length()] : buffer;
+      byte[] bytes = block.read(buffer);
+      for (ByteBuffer entries = ByteBuffer.wrap(bytes, 0, block.length());
           entries.hasRemaining(); ) {
         reader.accept(entries);
       }

@@ -1,6 +1,8 @@
 package tessera.graph.view;
 
+import java.math.BigDecimal;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
 import tessera.api.Output;
@@ -14,6 +16,9 @@ import tessera.protocol.rows.TypedLines;
 
 /** Ids that are numbers, which kernels see as their 64 bits and which leave in their own type. */
 public record NumericIds(Row.Type type) implements VertexIds, Import.Numbers {
+  /** As pandas or Java writes it. A spreadsheet's {@code 1.23457E+11} has lost digits. */
+  private static final Pattern FLOAT = Pattern.compile("-?\\d{1,16}\\.(0+|\\d+E\\d\\d?)");
+
   @Override
   public Output.Lines write(Output.Lines lines, long vertex) {
     if (lines instanceof VertexLines columns) {
@@ -29,7 +34,16 @@ public record NumericIds(Row.Type type) implements VertexIds, Import.Numbers {
 
   @Override
   public OptionalLong parse(String id) {
-    return KeyList.parse(areSigned() ? Row.Type.INT64 : Row.Type.UINT64, id);
+    return KeyList.parse(areSigned() ? Row.Type.INT64 : Row.Type.UINT64, withoutPoint(id));
+  }
+
+  /** A float is an id if it is a whole number that surely has all its digits. */
+  private static String withoutPoint(String id) {
+    return id.contains(".")
+            && FLOAT.matcher(id).matches()
+            && Math.abs(Double.parseDouble(id)) < 0x1p53
+        ? new BigDecimal(id).stripTrailingZeros().toPlainString()
+        : id;
   }
 
   @Override
