@@ -102,6 +102,13 @@ class HttpApiIT {
         .contains(" 413 ");
   }
 
+  /** Looking at each directory of such a path takes minutes, and gigabytes. */
+  @Test
+  void oversizedArgumentsAreRefusedBeforeTheyAreTakenForPaths() throws Exception {
+    String job = "{\"code\":\"pagerank\",\"arguments\":[\"" + "/a".repeat(1 << 20) + "\"]}";
+    assertThat(ask("cluster", "PUT /v1/jobs/a", job)).contains(" 400 ", "at most 256 KiB");
+  }
+
   @Test
   void similarNoncesAndIdsAreToldApart() throws Exception {
     cluster.start("run", "counters", "--name=similar", "--detach").succeeds();

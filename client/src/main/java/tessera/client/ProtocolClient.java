@@ -35,6 +35,7 @@ import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
+import tessera.protocol.SubmissionSize;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Volumes;
 import tessera.protocol.spi.Network;
@@ -313,6 +314,10 @@ public final class ProtocolClient extends Client {
   }
 
   private static JobSpec withVolumes(JobSpec spec) {
+    Optional<String> tooLarge = SubmissionSize.whyTooLarge(spec.withJarDigest());
+    if (tooLarge.isPresent()) {
+      throw new RequestException(RequestException.Reason.BAD_REQUEST, tooLarge.get());
+    }
     try {
       return spec.withVolumes(Volumes.seenByClient(spec, MountTable.read()));
     } catch (IOException e) {

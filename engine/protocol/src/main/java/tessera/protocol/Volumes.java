@@ -37,6 +37,11 @@ public record Volumes(Map<String, Volume> byDirectory, Map<String, Long> changeT
   /** Of the record that a client sends. Further paths are checked by the workers alone. */
   public static final int MOST_SUBMITTED_BYTES = 128 << 10;
 
+  /**
+   * Linux's {@code PATH_MAX}. Looking at a path takes time and memory by the square of its length.
+   */
+  private static final int LONGEST_PATH = 4096;
+
   /** This machine lacks a recorded file system. That is an outage, and never an answer. */
   public static final class MissingException extends IOException {
     private static final long serialVersionUID = 1;
@@ -163,7 +168,11 @@ public record Volumes(Map<String, Volume> byDirectory, Map<String, Long> changeT
   public static List<String> pathsIn(JobSpec job) {
     List<String> words = new ArrayList<>(List.of(job.checkpoints(), job.store()));
     job.arguments().forEach(word -> words.add(word.replaceFirst("^--[^=]*=?", "")));
-    return words.stream().flatMap(word -> asPath(word, job.directory()).stream()).toList();
+    return words.stream()
+        .flatMap(word -> asPath(word, job.directory()).stream())
+        .map(path -> path.length() > LONGEST_PATH ? beforeGlob(path) : path)
+        .filter(path -> !path.isEmpty() && path.length() <= LONGEST_PATH)
+        .toList();
   }
 
   private static Optional<String> asPath(String word, String directory) {

@@ -1,5 +1,6 @@
 package tessera.protocol;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -61,6 +62,16 @@ class ClientVolumesTest {
 
     times.put(data, leader.changeTimeOf(data));
     assertThatCode(this::admit).doesNotThrowAnyException();
+  }
+
+  @Test
+  void wordLongerThanAnyPathCountsOnlyUpToItsGlob() {
+    String condition = "src not in (" + "'http://a.example/b', ".repeat(8000) + "'')";
+    String glob = "/crawl/{" + "2027/01/09,".repeat(8000) + "x}";
+    var job =
+        new JobSpec(
+            "a", 1, "pagerank", new byte[0], List.of(condition, glob), "/home", 1, 0, "", 0, 0);
+    assertThat(Volumes.pathsIn(job)).extracting(String::length).containsExactly("/crawl".length());
   }
 
   private void admit() throws IOException {

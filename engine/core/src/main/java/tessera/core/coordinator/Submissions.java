@@ -36,6 +36,7 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
+import tessera.protocol.SubmissionSize;
 import tessera.protocol.TableInfo;
 import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
@@ -61,7 +62,6 @@ final class Submissions {
   /** Each has a driver. */
   private static final int MAX_OPEN = 32;
 
-  private static final int MAX_SPEC_BYTES = 256 << 10;
   static final long MAX_METADATA_BYTES = 128 << 20;
 
   /** With more metadata than this, stopped jobs lose their older events. */
@@ -296,15 +296,7 @@ final class Submissions {
     if (Wire.encode(Volumes.class, spec.volumes()).length > Volumes.MOST_SUBMITTED_BYTES) {
       return Optional.of(Reply.badInput("the job names too many file systems; use Client.submit"));
     }
-    // An empty argument takes a byte here, and a few dozen as an object.
-    return Wire.encode(JobSpec.class, spec.withVolumes(Volumes.NONE)).length
-                + 32L * spec.arguments().size()
-            > MAX_SPEC_BYTES
-        ? Optional.of(
-            Reply.badInput(
-                "a job's arguments may take at most %d KiB; name many inputs by a pattern"
-                    .formatted(MAX_SPEC_BYTES >> 10)))
-        : Optional.empty();
+    return SubmissionSize.whyTooLarge(spec).map(Reply::badInput);
   }
 
   private Optional<Reply> checkRoom() {
