@@ -193,8 +193,13 @@ class LocalFilesTest {
 
   /** The graph has 2,000 vertices and as many edges, one from each. */
   @ParameterizedTest
-  @CsvSource({"10000000, 0, 0", "0, 10000000, 0", "0, 0, 10000000000"})
-  void reservationThatCannotFitIsRefusedBeforeTheProgramRuns(long vertex, long edge, long hubEdge) {
+  @CsvSource({
+    "10000000, 0, 0, has 4 workers and needs about",
+    "0, 10000000, 0, has 4 workers and needs about",
+    "0, 0, 10000000000, more workers would not divide; give the job a heap of"
+  })
+  void reservationThatCannotFitIsRefusedBeforeTheProgramRuns(
+      long vertex, long edge, long hubEdge, String advice) {
     Submission job =
         submit(
             (tables, options) -> {
@@ -208,7 +213,7 @@ class LocalFilesTest {
             INPUT);
 
     await(() -> job.state().stopped());
-    assertThat(job.failure().orElseThrow().message()).contains("has 4 workers and needs about");
+    assertThat(job.failure().orElseThrow().message()).contains(advice);
   }
 
   /** Fails if any round that ends has missed a line. */
