@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.formats.edges.EdgeReader.Columns;
 
 /** What a column's name means does not depend on the file, or the line, that is being read. */
 class ColumnBindingTest {
@@ -172,6 +173,22 @@ class ColumnBindingTest {
     json("site=m%C3%B6bel%2F%F0%9F%98%80+%25%FF/0", "{'dst':'b'}\n");
 
     assertThat(graph("--columns=site,dst")).contains("möbel/😀+%%FF>b");
+  }
+
+  @Test
+  void directoryIsNotPreferredToAFilesOwnColumn() throws IOException {
+    json("id=7/0", "{'page':2}\n");
+    json("weight=5/cost", "{'src':1,'dst':2,'cost':3}\n");
+    json("weight=5/plain", "{'src':1,'dst':2}\n");
+
+    assertThat(lines("id=7", Columns.IDS)).containsExactly("2");
+    assertThat(lines("weight=5/plain.jsonl", Columns.WEIGHTED_LINKS)).containsExactly("1 2 5.0");
+    assertThatThrownBy(() -> lines("weight=5/cost.jsonl", Columns.WEIGHTED_LINKS))
+        .hasMessageContaining("may be the weight");
+  }
+
+  private List<String> lines(String input, Columns kind) throws IOException {
+    return Read.lines(Storage.files(), directory.resolve(input).toString(), 100, kind);
   }
 
   private void json(String name, String lines) throws IOException {

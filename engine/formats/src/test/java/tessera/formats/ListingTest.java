@@ -172,6 +172,13 @@ class ListingTest {
   }
 
   @Test
+  void fileThatHadoopIsStillCopyingIsRefused() throws IOException {
+    write("part-0._COPYING_", "1 2\n3 4");
+
+    assertThatThrownBy(() -> Read.links(directory, 100)).hasMessageContaining("has not finished");
+  }
+
+  @Test
   void directoryOfVerticesAndEdgesIsRefusedUntilItIsCommitted() throws IOException {
     write("vertices/part-0", "0\tcom.a\n1\tcom.b\n");
     write("edges/part-0", "0\t1\n");

@@ -128,6 +128,17 @@ class TabsTest {
         .containsExactly("1 2");
   }
 
+  @ParameterizedTest
+  @CsvSource({"a, >", "a.tsv, >", "a.csv, ','"})
+  void byteOrderMarkOfAJoinedFileIsNoPartOfAnId(String name, String separator) throws IOException {
+    OneFile joined =
+        new OneFile(
+            "\ufeffa>b\n\ufeffb>a\n".replace(">", separator).replace('>', '\t').getBytes(UTF_8));
+
+    assertThat(Read.texts(joined, Read.input(name), 100).lines())
+        .containsExactly("a|b|1.0", "b|a|1.0");
+  }
+
   @Test
   void textIdsMayHaveSpaces() throws IOException {
     FileInput input = Read.input("a.tsv", "--max-bad-records", "1");

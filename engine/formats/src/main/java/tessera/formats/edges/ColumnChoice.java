@@ -177,9 +177,12 @@ record ColumnChoice(
       return idAndWeight();
     } else if (!kind.areEdges()) {
       List<String> names = kind.areIds() ? List.of("id") : List.of("id", "value");
-      if (names.stream().allMatch(name -> schema.find(name).isPresent())) {
+      boolean fits = schema.fields().size() == names.size();
+      // A directory's name may have nothing to do with the file, so it is the last resort.
+      if (names.stream()
+          .allMatch(name -> fits ? schema.stores(name) : schema.find(name).isPresent())) {
         return schema.resolve(names);
-      } else if (schema.fields().size() == names.size()) {
+      } else if (fits) {
         return IntStream.range(0, names.size()).boxed().toList();
       }
       throw refusal("expected the columns " + String.join(", ", names) + ", found " + schema);
@@ -198,12 +201,14 @@ record ColumnChoice(
             .filter(each -> !schema.isPandasIndex(each))
             .boxed()
             .toList();
+    List<Integer> likely =
+        all.stream()
+            .filter(each -> all.size() == 2 && EdgeColumnNames.isWeight(schema.nameOf(each)))
+            .toList();
     List<Integer> weights =
-        schema.find("weight").isPresent()
+        schema.stores("weight") || (likely.isEmpty() && schema.find("weight").isPresent())
             ? schema.resolve(List.of("weight"))
-            : all.stream()
-                .filter(each -> all.size() == 2 && EdgeColumnNames.isWeight(schema.nameOf(each)))
-                .toList();
+            : likely;
     List<Integer> others = all.stream().filter(each -> !weights.contains(each)).toList();
     OptionalInt id = others.size() == 1 ? OptionalInt.of(others.getFirst()) : schema.find("id");
     boolean doubtful =
@@ -256,9 +261,7 @@ record ColumnChoice(
   /** Refuses to go on without a weight if some column may be it: all distances would be wrong. */
   private OptionalInt weight(List<Integer> ids) {
     OptionalInt named = schema.find("weight");
-    if (named.isPresent()
-        && !schema.isAbsent(named.getAsInt())
-        && !ids.contains(named.getAsInt())) {
+    if (named.isPresent() && schema.stores("weight") && !ids.contains(named.getAsInt())) {
       return named;
     }
     if (!schema.isTyped()
@@ -277,7 +280,7 @@ record ColumnChoice(
                 .formatted(name, ends, name, ends));
       }
     }
-    return named.isPresent() && schema.isAbsent(named.getAsInt()) ? named : OptionalInt.empty();
+    return named.isPresent() && !ids.contains(named.getAsInt()) ? named : OptionalInt.empty();
   }
 
   /** A row's one list is that of its targets. */

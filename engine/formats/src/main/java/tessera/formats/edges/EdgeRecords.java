@@ -214,6 +214,11 @@ abstract sealed class EdgeRecords implements RecordSink {
     return kind != Columns.VALUES && !rules.isEarlier();
   }
 
+  @Override
+  public final boolean skipsInnerByteOrderMarks() {
+    return kind != Columns.VALUES && !rules.isEarlier();
+  }
+
   /** A file of JSON may leave out any field of any record, so its first lines do not show all. */
   @Override
   public final List<String> optionalColumns(Schema.Format format) {

@@ -15,9 +15,15 @@ import tessera.protocol.encoding.Bytes;
 /** Refuses a file that one input holds twice, under any names and in any stores. */
 final class DistinctFiles {
   /** What all of a file's names share, whatever their connectors. */
-  private record Likeness(String name, long bytes, long modifiedMillis) {}
+  private record Likeness(String name, long bytes, long modifiedSeconds) {}
 
-  private record Found(String location, String store) {}
+  private record Found(String location, String store, long modifiedMillis) {
+    /** Of two within one second. Some drivers give only whole seconds. */
+    boolean mayHaveTimeOf(Found other) {
+      return modifiedMillis == other.modifiedMillis
+          || Math.min(modifiedMillis, other.modifiedMillis) % 1000 == 0;
+    }
+  }
 
   private static final int SAMPLE_BYTES = 1 << 16;
 
@@ -55,8 +61,9 @@ final class DistinctFiles {
     String name = resolved.substring(resolved.lastIndexOf('/') + 1);
     List<Found> alike =
         byLikeness.computeIfAbsent(
-            new Likeness(name, file.bytes(), identity.modifiedMillis()), _ -> new ArrayList<>(1));
-    Found found = new Found(file.location(), identity.store());
+            new Likeness(name, file.bytes(), identity.modifiedMillis() / 1000),
+            _ -> new ArrayList<>(1));
+    Found found = new Found(file.location(), identity.store(), identity.modifiedMillis());
     boolean inOneStore =
         alike.isEmpty()
             || (alike.getFirst().store.equals(found.store)
@@ -75,6 +82,7 @@ final class DistinctFiles {
   private void refuseIfSame(Found found, List<Found> alike) {
     for (Found other : alike) {
       if (!other.store.equals(found.store)
+          && found.mayHaveTimeOf(other)
           && Objects.equals(sampled.get(other), sampled.get(found))) {
         throw new BadInputException(
             ("%s and %s have the same name, length, time and bytes, so they are one file, which"

@@ -387,6 +387,16 @@ public final class RecordBatch {
   void addLine(long position, int start, int end, FieldRanges fields) {
     fieldsOfFirst = count == 0 ? fields.count : fieldsOfFirst;
     notePrintable(fields.printable);
+    if (!fields.printable
+        && TextWindow.isByteOrderMark(bytes, start)
+        && sink.skipsInnerByteOrderMarks()) {
+      for (Column column : columns) {
+        if (column.starts[count] == start && !column.missing[count]) {
+          column.starts[count] += TextWindow.BYTE_ORDER_MARK_BYTES;
+          column.missing[count] = column.starts[count] == column.ends[count];
+        }
+      }
+    }
     addLine(position, start, end);
   }
 

@@ -81,6 +81,11 @@ public interface RecordSink {
     return false;
   }
 
+  /** Whether any line may start with a byte-order mark, as when files were joined. */
+  default boolean skipsInnerByteOrderMarks() {
+    return false;
+  }
+
   /** Whether a field of CSV that has spaces at its ends, and no quotes, is a bad record. */
   default boolean refusesBareSpaces() {
     return false;

@@ -169,6 +169,11 @@ final class Splitter {
     String resolved = files.resolveLinks(file.location());
     added.add(file, resolved);
     stubs.add(file);
+    if (file.name().endsWith("._COPYING_") && !files.rules().isEarlier()) {
+      throw new BadInputException(
+          file.location()
+              + ": Hadoop's copy of this file has not finished; let it finish, or remove it and copy again");
+    }
     if (part.isEmpty() && !resolved.equals(file.location())) {
       tables.refuseIfInside(resolved);
     }

@@ -47,8 +47,13 @@ final class TextWindow {
   }
 
   static boolean startsWithByteOrderMark(byte[] head) {
-    return head.length >= BYTE_ORDER_MARK_BYTES
-        && Arrays.equals(head, 0, BYTE_ORDER_MARK_BYTES, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK_BYTES);
+    return isByteOrderMark(head, 0);
+  }
+
+  static boolean isByteOrderMark(byte[] text, int at) {
+    int end = at + BYTE_ORDER_MARK_BYTES;
+    return text.length >= end
+        && Arrays.equals(text, at, end, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK_BYTES);
   }
 
   /** Where the cursor lies in the whole text. */

@@ -10,9 +10,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.core.spi.FileStore;
 import tessera.formats.local.LocalFileStore;
 
@@ -32,13 +35,18 @@ class DistinctFilesTest {
     }
   }
 
-  @Test
-  void filesOnTwoDevicesAreOneOnlyIfTheirBytesAgreeToo(@TempDir Path top) throws IOException {
+  /** The last of the files has the given time, as if its driver may round that. */
+  @ParameterizedTest
+  @ValueSource(longs = {1234, 1000})
+  void filesOnTwoDevicesAreOneOnlyIfTheirBytesAgreeToo(long millis, @TempDir Path top)
+      throws IOException {
     FileStore local = new LocalFileStore();
+    Iterator<Long> times = List.of(1234L, 1234L, millis).iterator();
     InvocationHandler deviceEach =
         (_, method, arguments) ->
             method.getName().equals("identityOf")
-                ? new FileStore.Identity(arguments[0].toString(), arguments[0].toString(), 1)
+                ? new FileStore.Identity(
+                    arguments[0].toString(), arguments[0].toString(), times.next())
                 : method.invoke(local, arguments);
     Class<?>[] type = {FileStore.class};
     DistinctFiles files =
