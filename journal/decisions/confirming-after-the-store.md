@@ -15,6 +15,9 @@ The options were weighed by argument, and only the chosen ones were built.
 | Let reads pass, and nothing more | A read could show an update that going back then undoes. So the copy's record says whether it is `complete`, and that is cleared before such a read is answered |
 | Hold every update of an outage | Clients repeat theirs, and the replies would fill the leader. After 2 s new updates are turned away unhandled |
 
+**A wrong guess:** that any delay of 2 s is the store's. When all workers were lost under load, the reads that were held then passed, and the job needed an operator. The case `notice-to-all-workers-leaves-the-store-behind` showed that.
+A read now passes only during its epoch, and only if the store has failed, or has been silent for longer than a dead worker goes unnoticed (`ConfirmationTest.jobThatIsReadAndUpdatedWithoutPauseGoesOnByItself`).
+
 A task waits for the next heartbeat, and so does its report. For these copies the leader asks for a heartbeat, and the worker sends one when it is done.
 
 | For tables and graphs | Why not, or why |

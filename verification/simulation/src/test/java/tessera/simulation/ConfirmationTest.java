@@ -149,6 +149,24 @@ class ConfirmationTest extends CountingCluster {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void jobThatIsReadAndUpdatedWithoutPauseGoesOnByItself(int steps) {
+    serveOneKey();
+    world.shared().health().setSlowness(50);
+    int updates = 150 + steps;
+    for (int update = 0; update < updates; update++) {
+      client.ask(adding(1, "update " + update), replies::add);
+      client.ask(callOf("job", new TableRequest.Get(1)), _ -> {});
+      world.eventQueue().runFor(SECOND / 23);
+    }
+
+    replaceAll(false);
+
+    await(() -> replies.size() == updates);
+    assertThat(get("job")).isEqualTo(100 + updates);
+  }
+
   private void serveOneKey() {
     cluster.offer(
         "job",

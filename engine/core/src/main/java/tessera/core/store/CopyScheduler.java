@@ -491,7 +491,8 @@ final class CopyScheduler {
               to,
               name,
               addresses,
-              partBytes,
+              // A worker may be writing to many storages at once.
+              to.isShared() ? partBytes / 4 : partBytes,
               kind != Kind.REPAIR && kind != Kind.TRANSFER,
               kind.lane);
       targets.forEach(target -> assign(target, work));

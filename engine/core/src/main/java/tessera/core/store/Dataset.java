@@ -398,9 +398,20 @@ public final class Dataset {
    * copy.
    */
   Stream<String> lastHolders() {
-    if (storeCopy.filter(copy -> copy.isCurrentSince(store.noticeTick)).isPresent()) {
+    Optional<StoreCopy> seen = storeCopy.filter(copy -> copy.isSeenSince(store.noticeTick));
+    if (seen.filter(StoreCopy::lacksNothing).isPresent()) {
       return Stream.empty();
     }
+    // A busy serving job's workers are always ahead of the store, but by nothing that is confirmed.
+    List<String> ahead =
+        owner
+            .filter(
+                it -> !it.isRecomputable() && seen.filter(StoreCopy::hasAllConfirmed).isPresent())
+            .flatMap(Owner::writers)
+            .orElse(List.of())
+            .stream()
+            .map(Member::name)
+            .toList();
     CopyCount.Census census = repair.census();
     return Stream.concat(recorded.stream(), recording.stream().flatMap(Optional::stream))
         .flatMap(manifest -> manifest.files().stream())
@@ -408,7 +419,8 @@ public final class Dataset {
         .flatMap(
             file ->
                 file.holders().stream()
-                    .filter(holder -> census.presence(holder, file) != CopyCount.Presence.ABSENT));
+                    .filter(holder -> census.presence(holder, file) != CopyCount.Presence.ABSENT))
+        .filter(holder -> !ahead.contains(holder));
   }
 
   boolean isUnused() {

@@ -38,8 +38,11 @@ public final class StoreCopy {
   /** With a dataset's id, the key of its {@link Recorded} in the metadata store. */
   public static final String KEY = "store-copy-";
 
-  /** After this long without a new copy, those who need not wait for the store stop waiting. */
+  /** A sound store takes a serving job's checkpoint sooner than this. */
   private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
+
+  /** By then a silent worker has been declared dead, so the delay is the store's. */
+  private static final int SILENCE_TICKS = 5 * Ticks.PER_SECOND;
 
   /**
    * What the metadata store holds.
@@ -130,14 +133,12 @@ public final class StoreCopy {
     return records.size() == 1 && dataset.recorded().filter(this::isCopied).isPresent();
   }
 
-  /**
-   * Whether it is current by a listing that began no earlier than this. If not, one soon begins.
-   */
-  boolean isCurrentSince(long tick) {
+  /** Whether a listing that began no earlier than this has seen it. If not, one soon begins. */
+  boolean isSeenSince(long tick) {
     if (!upkeep.wasSeenSince(tick)) {
       upkeep.listSoon();
     }
-    return isCurrent() && upkeep.wasSeenSince(tick);
+    return !upkeep.isUnreachable() && upkeep.wasSeenSince(tick);
   }
 
   /** Whether it has the manifest with this id or a later one, under any later leader too. */
@@ -201,6 +202,11 @@ public final class StoreCopy {
   /** Whether it is overdue, and not merely for its size. */
   public boolean isStalled() {
     return isOverdue() && (!upkeep.hasDirectory() || !problem().isEmpty());
+  }
+
+  /** Whether those who need not wait for it should stop. */
+  public boolean isStalledOrSilent() {
+    return isStalled() || store.clock.now() - caughtUpTick > SILENCE_TICKS;
   }
 
   /** Those that are, or may become, the recorded copy. */
@@ -332,6 +338,7 @@ public final class StoreCopy {
   private void endIfCopied(Pass open) {
     Optional<Manifest> copy = open.transfer.result(open.source.id());
     if (copy.isPresent()) {
+      caughtUpTick = store.clock.now();
       record(copy, open.atNanos);
       copied.clear();
       lastAligned = Optional.empty();

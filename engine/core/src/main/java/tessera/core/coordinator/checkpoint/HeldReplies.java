@@ -85,14 +85,20 @@ public final class HeldReplies {
           boolean due =
               (each.onlyReads && mayShow(each.checkpoint))
                   || secure.computeIfAbsent(each.checkpoint, dataset::secure);
-          return due ? Optional.of(each.reply) : Optional.empty();
+          if (due) {
+            return Optional.of(each.reply);
+          }
+          // The workers may be gone, and the job must stay free to go back to the store.
+          return each.onlyReads && !dataset.hasWriters()
+              ? Optional.of(new Reply.Busy())
+              : Optional.empty();
         });
   }
 
   private boolean mayShow(long checkpoint) {
     return dataset
         .storeCopy()
-        .map(copy -> copy.isOverdue() && copy.reveal(checkpoint))
+        .map(copy -> dataset.hasWriters() && copy.isStalledOrSilent() && copy.reveal(checkpoint))
         .orElse(true);
   }
 

@@ -349,6 +349,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     history.epochEnded();
     calls.rewind();
     participants = Optional.empty();
+    replies.sendThoseDue();
     suspended = false;
     leavingBarrier();
   }
