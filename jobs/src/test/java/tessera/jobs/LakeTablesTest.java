@@ -155,6 +155,18 @@ class LakeTablesTest {
         .hasMessageContaining("not in the table's history");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"iceberg2", "delta"})
+  void changesOfWhichTheConditionRulesOutEveryFileChangeNothing(String table) {
+    files.put(
+        "old.jsonl",
+        "{\"url\":\"a\",\"day\":\"2030-01-01\",\"outlinks\":[{\"target\":\"b\"}]}\n"
+            .getBytes(UTF_8));
+
+    assertThat(rank("old.jsonl", LINKS, "--changes=" + table, "--where=day >= '2030-01-01'"))
+        .isEqualTo(rank("old.jsonl", LINKS));
+  }
+
   @Test
   void twoCommitsOfOneNumberAreRefusedUnlessOneIsNamed() {
     String won = nameAsACatalogDoes();

@@ -89,7 +89,12 @@ public final class Scan {
     Scan large = new Scan(source, MAX_SPLIT_BYTES);
     long even = Math.ceilDiv(bytesOf(large.splits), (long) SPLITS_EACH * readers);
     long splitBytes = Math.max(even, minSplitBytes);
-    return splitBytes >= MAX_SPLIT_BYTES ? large : new Scan(source, splitBytes);
+    if (splitBytes >= MAX_SPLIT_BYTES) {
+      return large;
+    }
+    // The heap may not hold the splits of millions of files twice.
+    large.splits.clear();
+    return new Scan(source, splitBytes);
   }
 
   /** Lists an input in the same splits as an earlier load, or says that it has changed. */

@@ -69,6 +69,10 @@ public record Split(
     return new Split(location, start, end, bytes, version, hosts, settings, part, column);
   }
 
+  public Split withPart(Optional<TablePart> other) {
+    return new Split(location, start, end, bytes, version, hosts, settings, other, list);
+  }
+
   /** With the default settings. */
   public Split(
       String location, long start, long end, long bytes, String version, List<String> hosts) {

@@ -1,15 +1,37 @@
 package tessera.core.input;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
  * What the log of an Iceberg or Delta table says about one of its files.
  *
  * @param snapshot names the table and its version, for users
- * @param columns the table's, as they are in that version
+ * @param schema the table's columns in that version. All its files share this one list
+ * @param partition by the names of columns, the values that all rows of this file have
  */
-public record TablePart(String snapshot, List<Column> columns, List<Deletes> deletes) {
+public record TablePart(
+    String snapshot,
+    List<Column> schema,
+    Map<String, Optional<String>> partition,
+    List<Deletes> deletes) {
+  /** Of a table without partitions. */
+  public TablePart(String snapshot, List<Column> schema, List<Deletes> deletes) {
+    this(snapshot, schema, Map.of(), deletes);
+  }
+
+  /** The table's columns, with this file's constants. */
+  public List<Column> columns() {
+    return schema.stream()
+        .map(column -> column.with(partition.getOrDefault(column.name, column.constant)))
+        .toList();
+  }
+
+  public TablePart withSchema(List<Column> other) {
+    return new TablePart(snapshot, other, partition, deletes);
+  }
+
   /**
    * A column, or a field of one.
    *

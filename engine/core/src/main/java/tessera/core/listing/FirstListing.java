@@ -73,7 +73,7 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
     for (Input<?> input : inputs) {
       for (Lister.Source source : Lister.Source.of(input)) {
         InputVolumes.requireMounted(ofJob, source.location(), mounts);
-        List<FileStore.Entry> files = lister.filesOf(source);
+        List<FileStore.Entry> files = lister.filesOf(source, TablePins.installed());
         if (files.isEmpty()) {
           ofJob.requireSame(source.location(), mounts);
         }

@@ -1,22 +1,19 @@
 package tessera.core.listing;
 
-import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.zip.DeflaterOutputStream;
-import java.util.zip.InflaterInputStream;
+import tessera.core.input.Deflated;
 import tessera.core.spi.FileStore.Entry;
+import tessera.protocol.Since;
 import tessera.protocol.Volumes;
-import tessera.protocol.Wire;
 
 /**
  * What a store answered when a job's input was listed.
@@ -24,11 +21,23 @@ import tessera.protocol.Wire;
  * @param children of each directory that was listed, in the order of their locations
  * @param described the other locations that were asked about
  * @param volumes the identities of the mounted and linked directories among them
+ * @param pins by the location of a table, what {@link TablePins} gave for it
  */
 public record InputListing(
-    Map<String, List<Entry>> children, Map<String, Optional<Entry>> described, Volumes volumes) {
+    Map<String, List<Entry>> children,
+    Map<String, Optional<Entry>> described,
+    Volumes volumes,
+    Map<String, byte[]> pins) {
   /** Makes a page of some hundred kilobytes. */
   private static final int ENTRIES_A_PAGE = 20_000;
+
+  private static final int PIN_BYTES_A_PAGE = 768 << 10;
+
+  /** With no tables. */
+  public InputListing(
+      Map<String, List<Entry>> children, Map<String, Optional<Entry>> described, Volumes volumes) {
+    this(children, described, volumes, Map.of());
+  }
 
   /**
    * Some of a directory's children, by column, which compresses best.
@@ -38,8 +47,16 @@ public record InputListing(
   public record Run(
       String directory, String prefix, List<String> names, long[] bytes, List<String> versions) {}
 
-  /** The stored form of a part of a listing. */
-  public record Page(List<Run> runs, Map<String, Optional<Entry>> described, Volumes volumes) {}
+  /**
+   * The stored form of a part of a listing.
+   *
+   * @param pins the next bytes of each
+   */
+  public record Page(
+      List<Run> runs,
+      Map<String, Optional<Entry>> described,
+      Volumes volumes,
+      @Since(10) Map<String, byte[]> pins) {}
 
   /** What was at a location: empty if the listing cannot tell. */
   Optional<Optional<Entry>> find(String location) {
@@ -84,24 +101,33 @@ public record InputListing(
         rest = rest.subList(taken, rest.size());
         room -= taken + 1;
         if (room <= 0) {
-          pages.add(deflate(new Page(runs, Map.of(), Volumes.NONE)));
+          pages.add(deflate(new Page(runs, Map.of(), Volumes.NONE, Map.of())));
           runs = new ArrayList<>();
           room = ENTRIES_A_PAGE;
         }
       } while (!rest.isEmpty());
     }
-    pages.add(deflate(new Page(runs, described, volumes)));
+    pins.forEach(
+        (table, pin) -> {
+          for (int at = 0; at < pin.length; at += PIN_BYTES_A_PAGE) {
+            byte[] piece = Arrays.copyOfRange(pin, at, Math.min(pin.length, at + PIN_BYTES_A_PAGE));
+            pages.add(deflate(new Page(List.of(), Map.of(), Volumes.NONE, Map.of(table, piece))));
+          }
+        });
+    pages.add(deflate(new Page(runs, described, volumes, Map.of())));
     return pages;
   }
 
   /** The inverse of {@link #encode}. */
   public static InputListing decode(List<byte[]> pages) throws IOException {
     Map<String, List<Entry>> children = new TreeMap<>();
-    Page last = new Page(List.of(), Map.of(), Volumes.NONE);
+    Map<String, ByteArrayOutputStream> pieces = new TreeMap<>();
+    Page last = new Page(List.of(), Map.of(), Volumes.NONE, Map.of());
     for (byte[] bytes : pages) {
-      try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(bytes))) {
-        last = Wire.decode(Page.class, in.readAllBytes());
-      }
+      last = Deflated.decode(Page.class, bytes);
+      last.pins.forEach(
+          (table, piece) ->
+              pieces.computeIfAbsent(table, _ -> new ByteArrayOutputStream()).writeBytes(piece));
       for (Run run : last.runs) {
         List<Entry> entries = children.computeIfAbsent(run.directory, _ -> new ArrayList<>());
         for (int i = 0; i < run.names.size(); i++) {
@@ -114,7 +140,9 @@ public record InputListing(
         }
       }
     }
-    return new InputListing(children, last.described, last.volumes);
+    Map<String, byte[]> pins = new TreeMap<>();
+    pieces.forEach((table, pin) -> pins.put(table, pin.toByteArray()));
+    return new InputListing(children, last.described, last.volumes, pins);
   }
 
   private static Run runOf(String directory, List<Entry> entries) {
@@ -128,11 +156,7 @@ public record InputListing(
         entries.stream().map(Entry::version).toList());
   }
 
-  private static byte[] deflate(Page page) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (OutputStream out = new DeflaterOutputStream(bytes)) {
-      out.write(Wire.encode(Page.class, page));
-    }
-    return bytes.toByteArray();
+  private static byte[] deflate(Page page) {
+    return Deflated.encode(Page.class, page);
   }
 }

@@ -31,6 +31,9 @@ public final class ListedFiles extends ReadOnlyFiles {
   /** What tables have asked about beyond the listing, such as the directories above it. */
   private final Map<String, Optional<Entry>> outside = new ConcurrentHashMap<>();
 
+  /** Listed files of tables that are gone or changed, each with what is there now. */
+  private final Map<Entry, Optional<Entry>> vacuumed = new ConcurrentHashMap<>();
+
   private final KnownBlocks blocks;
 
   /**
@@ -52,6 +55,10 @@ public final class ListedFiles extends ReadOnlyFiles {
   public Optional<Entry> describe(String location) throws IOException {
     Optional<Optional<Entry>> listed = listing.find(location);
     if (listed.isPresent()) {
+      Optional<Optional<Entry>> now = listed.get().map(vacuumed::get);
+      if (now.isPresent()) {
+        requireUnchanged(listed.get().orElseThrow(), now.get());
+      }
       return listed.get();
     }
     Optional<Entry> entry = outside.get(location);
@@ -60,6 +67,11 @@ public final class ListedFiles extends ReadOnlyFiles {
       outside.put(location, entry);
     }
     return entry;
+  }
+
+  @Override
+  public Optional<byte[]> pinOf(String table) {
+    return Optional.ofNullable(listing.pins().get(table));
   }
 
   @Override
@@ -104,7 +116,8 @@ public final class ListedFiles extends ReadOnlyFiles {
 
   /**
    * After a worker has missed a file, which it would also without its mount: throws if that is
-   * because files of these inputs are gone.
+   * because files of these inputs are gone. A table's directory also holds files that its version
+   * does not need, so one of those throws only once it is asked for.
    */
   public void requireNoneGone(List<? extends Input<?>> inputs) throws IOException {
     Lister then = new Lister(this, /* ownStaging= */ "");
@@ -114,8 +127,16 @@ public final class ListedFiles extends ReadOnlyFiles {
         // One request for each directory, and not for each file.
         var _ = now.filesOf(source);
         for (Entry file : then.filesOf(source)) {
-          if (!file.isBrokenLink()) {
-            requireUnchanged(file, now.describe(file.location()));
+          if (file.isBrokenLink() || listing.pins().containsKey(file.location())) {
+            continue;
+          }
+          Optional<Entry> found = now.describe(file.location());
+          if (listing.pins().keySet().stream()
+              .map(InputListing::keyOf)
+              .noneMatch(file.location()::startsWith)) {
+            requireUnchanged(file, found);
+          } else if (!found.equals(Optional.of(file))) {
+            vacuumed.put(file, found);
           }
         }
       }

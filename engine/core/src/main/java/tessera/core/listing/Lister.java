@@ -7,8 +7,10 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import tessera.api.BadInputException;
 import tessera.api.Input;
@@ -23,6 +25,9 @@ import tessera.protocol.Volumes;
 public final class Lister extends ReadOnlyFiles {
   /** How far below an input's location its files may lie. */
   public static final int DEEPEST_DIRECTORY = 16;
+
+  /** A commit may delete a file of the log between its listing and its reading. */
+  private static final int PIN_ATTEMPTS = 3;
 
   /**
    * One location of an input table.
@@ -46,8 +51,9 @@ public final class Lister extends ReadOnlyFiles {
 
   private final String ownStaging;
   private final Set<String> refused = new HashSet<>();
-  private final Map<String, List<Entry>> children = new ConcurrentSkipListMap<>();
-  private final Map<String, Optional<Entry>> described = new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, List<Entry>> children = new ConcurrentSkipListMap<>();
+  private final NavigableMap<String, Optional<Entry>> described = new ConcurrentSkipListMap<>();
+  private final Map<String, byte[]> pins = new TreeMap<>();
 
   /**
    * Lists nothing yet.
@@ -61,6 +67,11 @@ public final class Lister extends ReadOnlyFiles {
 
   /** Lists a source, and returns its files. */
   public List<Entry> filesOf(Source source) throws IOException {
+    return filesOf(source, (_, _) -> Optional.empty());
+  }
+
+  /** The same, and fixes the versions of its tables. It returns no later commit of those. */
+  List<Entry> filesOf(Source source, TablePins tables) throws IOException {
     List<Entry> files = new ArrayList<>();
     try {
       List<Entry> matches = Glob.expand(this, source.location);
@@ -72,13 +83,56 @@ public final class Lister extends ReadOnlyFiles {
                 && source.manifestName.isPresent()
                 && describe(InputListing.keyOf(match.location()) + source.manifestName.get())
                     .isPresent();
+        Optional<InputListing> whenPinned = flat ? Optional.empty() : pin(match, tables);
+        int first = files.size();
         walk(match, flat ? DEEPEST_DIRECTORY : 0, flat, files);
+        whenPinned.ifPresent(
+            then ->
+                files
+                    .subList(first, files.size())
+                    .removeIf(
+                        file -> then.find(file.location()).filter(Optional::isEmpty).isPresent()));
       }
     } catch (BadInputException | AccessDeniedException _) {
       // The table will say so.
       refused.add(source.location);
     }
     return files;
+  }
+
+  /**
+   * Fixes a table's version, and forgets what was listed of it until then. No listing is atomic, so
+   * only one that begins after a commit surely has all its files.
+   *
+   * @return what was forgotten, if a version was fixed
+   */
+  private Optional<InputListing> pin(Entry input, TablePins tables) throws IOException {
+    if (input.directory()) {
+      input.requireReadable();
+    }
+    for (int attempt = 0;
+        attempt < PIN_ATTEMPTS && !pins.containsKey(input.location());
+        attempt++) {
+      try {
+        Optional<byte[]> pin = tables.pin(this, input);
+        pin.ifPresent(version -> pins.put(input.location(), version));
+        return pin.map(_ -> forget(input));
+      } catch (BadInputException _) {
+        // If it lasts, the input's table will say so.
+        var _ = forget(input);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private InputListing forget(Entry directory) {
+    String from = InputListing.keyOf(directory.location());
+    String to = from + Character.MAX_VALUE;
+    var forgotten =
+        new InputListing(new TreeMap<>(children.subMap(from, to)), Map.of(), Volumes.NONE);
+    children.subMap(from, to).clear();
+    described.subMap(from, false, to, false).clear();
+    return forgotten;
   }
 
   /** Whether the listing of a source ended early, at something that cannot be read. */
@@ -104,10 +158,7 @@ public final class Lister extends ReadOnlyFiles {
     }
   }
 
-  /**
-   * A table's log is listed, which fixes its snapshot. Its hint of the latest version is never
-   * read.
-   */
+  /** A table's log is listed too. Its hint of the latest version is never read. */
   private static boolean isRead(String name) {
     return name.equals("_delta_log") || !(Glob.isHidden(name) || name.equals("version-hint.text"));
   }
@@ -120,7 +171,7 @@ public final class Lister extends ReadOnlyFiles {
 
   /** All that has been listed. */
   public InputListing listing(Volumes volumes) {
-    return new InputListing(children, described, volumes);
+    return new InputListing(children, described, volumes, pins);
   }
 
   @Override

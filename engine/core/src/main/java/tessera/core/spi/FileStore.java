@@ -71,6 +71,11 @@ public interface FileStore {
     return InputRules.CURRENT;
   }
 
+  /** The version at which a table is to be read, if this is a recorded listing that fixes one. */
+  default Optional<byte[]> pinOf(String table) {
+    return Optional.empty();
+  }
+
   /** The file systems that this machine has mounted now, at the store's absolute paths. */
   default Mounts mounts() throws IOException {
     return Mounts.NONE;

@@ -33,7 +33,7 @@ sealed interface Command {
   record OfStore(String prefix) implements Command {}
 
   /** One of the stages that run in a step. */
-  record Part(long stage, String kind, byte[] command, List<Source> inputs) {}
+  record Part(long stage, String kind, byte[] command, byte[] shared, List<Source> inputs) {}
 
   /** Where a stage's results are: a worker for each task, or {@link Stages#NOBODY}. */
   record Source(long stage, int[] holders) {}

@@ -155,7 +155,8 @@ final class Lineage {
                   input ->
                       new Command.Source(input.stage().identity(), holdings.holders(input.stage())))
               .toList();
-      parts.add(new Command.Part(stage.identity(), stage.kind, stage.command, inputs));
+      parts.add(
+          new Command.Part(stage.identity(), stage.kind, stage.command, stage.shared, inputs));
     }
     return Optional.of(new Wave(parts, Backlog.shares(entries, offers, placement)));
   }

@@ -410,6 +410,11 @@ final class RunStep implements Step {
       }
 
       @Override
+      public byte[] shared() {
+        return parts.get(entry.part()).shared();
+      }
+
+      @Override
       public Optional<byte[]> foresee() {
         return backlog.foresee(entry.part());
       }

@@ -1,13 +1,17 @@
 package tessera.core.stage;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tessera.core.input.BadRecords;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
@@ -58,8 +62,6 @@ public final class ScanStage {
 
   private record Sizes(long splitBytes, long taskBytes) {}
 
-  private record Argument(List<SplitRead> splits) {}
-
   private record Summary(List<SplitRead.Outcome> splits, byte[] own) {}
 
   private final Stages stages;
@@ -78,12 +80,14 @@ public final class ScanStage {
     this.scan = scan;
     this.fingerprint = fingerprint;
     starts = group(scan.splits(), fingerprint.taskBytes());
+    SplitArguments arguments = SplitArguments.of(scan.splits());
     Stage listed =
         Stage.of(unlisted.kind, unlisted.command, starts.length - 1)
             .identifiedBy(fingerprint.splitBytes())
             .identifiedBy(fingerprint.taskBytes())
             .identifiedBy(Scan.hashOfFiles(scan.splits()))
-            .withArguments(this::argumentOf)
+            .withArguments(task -> arguments.encode(readsOf(task)))
+            .sharing(arguments.shared())
             .withCosts(task -> bytesOf(splitsOf(task)))
             .storedIfSlow()
             .dealtBy(this::deal);
@@ -148,16 +152,20 @@ public final class ScanStage {
 
   /** The same, and before each split it tells {@code expected} of one that should follow. */
   public static Work work(Function<Task, Reader> readers, Consumer<SplitRead> expected) {
+    Map<ByteBuffer, SplitArguments> decoded = new ConcurrentHashMap<>();
     return task -> {
+      SplitArguments arguments =
+          decoded.computeIfAbsent(
+              ByteBuffer.wrap(task.shared()), _ -> SplitArguments.sharing(task.shared()));
       Reader reader = readers.apply(task);
       List<SplitRead.Outcome> outcomes = new ArrayList<>();
-      List<SplitRead> splits = splitsIn(task.argument());
+      List<SplitRead> splits = arguments.decode(task.argument());
       for (SplitRead split : splits) {
         task.thread().checkAborted();
         splits.stream()
             .skip(outcomes.size() + 1L)
             .findFirst()
-            .or(() -> task.foresee().map(argument -> splitsIn(argument).getFirst()))
+            .or(() -> task.foresee().map(argument -> arguments.decode(argument).getFirst()))
             .ifPresent(expected);
         outcomes.add(reader.read(split));
         split.verify(outcomes.getLast().checksum());
@@ -165,10 +173,6 @@ public final class ScanStage {
       task.output().digest(digest(outcomes.stream().mapToLong(SplitRead.Outcome::checksum)));
       return Wire.encode(Summary.class, new Summary(outcomes, reader.finish()));
     };
-  }
-
-  private static List<SplitRead> splitsIn(byte[] argument) {
-    return Wire.decode(Argument.class, argument).splits;
   }
 
   public Scan scan() {
@@ -284,9 +288,8 @@ public final class ScanStage {
     return splits.mapToLong(split -> scan.splits().get(split).bytes()).sum();
   }
 
-  private byte[] argumentOf(int task) {
-    var splits = splitsOf(task).mapToObj(split -> scan.taskOf(split, checksumOf(split))).toList();
-    return Wire.encode(Argument.class, new Argument(splits));
+  private Stream<SplitRead> readsOf(int task) {
+    return splitsOf(task).mapToObj(split -> scan.taskOf(split, checksumOf(split)));
   }
 
   /** Text costs more to send than to parse, so only a compressed task leaves its holders. */

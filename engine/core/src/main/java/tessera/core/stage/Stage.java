@@ -58,6 +58,7 @@ public final class Stage {
   // Set only on a copy that is about to be returned.
   List<Input> inputs = List.of();
   IntFunction<byte[]> arguments = _ -> new byte[0];
+  byte[] shared = {};
   IntToLongFunction costs = _ -> 1;
   Optional<Dealer> dealer = Optional.empty();
   Optional<IntToLongFunction> digests = Optional.empty();
@@ -133,6 +134,11 @@ public final class Stage {
   /** What single tasks are told. The identity does not cover it. */
   public Stage withArguments(IntFunction<byte[]> ofTask) {
     return with(copy -> copy.arguments = ofTask);
+  }
+
+  /** What would otherwise be in many tasks' arguments. The identity does not cover it either. */
+  Stage sharing(byte[] common) {
+    return with(copy -> copy.shared = common);
   }
 
   /** How long each task takes, in any unit. */
@@ -221,6 +227,7 @@ public final class Stage {
     Stage copy = new Stage(kind, command, tasks, identity);
     copy.inputs = inputs;
     copy.arguments = arguments;
+    copy.shared = shared;
     copy.costs = costs;
     copy.dealer = dealer;
     copy.digests = digests;

@@ -13,6 +13,9 @@ public interface Task {
   /** See {@link Stage#withArguments}. */
   byte[] argument();
 
+  /** What the arguments of all its stage's tasks have in common. */
+  byte[] shared();
+
   /** The argument of a task of this stage that this worker should run soon. Each is told once. */
   Optional<byte[]> foresee();
 

@@ -27,6 +27,11 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
 
   @Override
   public List<Split> split(FileInput input, long targetBytes) throws IOException {
+    return split(input, targetBytes, /* mayBeEmpty= */ false);
+  }
+
+  private List<Split> split(FileInput input, long targetBytes, boolean mayBeEmpty)
+      throws IOException {
     List<Split> splits = new ArrayList<>();
     List<String> files = new ArrayList<>();
     for (String location : input.locations()) {
@@ -40,12 +45,14 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
       splits.addAll(
           withListOfLinks(
               records.split(
-                  input.withLocations(files),
-                  query(Optional.empty()),
-                  targetBytes,
-                  /* mayBeEmpty= */ false)));
+                  input.withLocations(files), query(Optional.empty()), targetBytes, mayBeEmpty)));
     }
     return splits;
+  }
+
+  @Override
+  public List<Split> splitIfAny(FileInput input, long targetBytes) throws IOException {
+    return split(input, targetBytes, /* mayBeEmpty= */ true);
   }
 
   @Override
@@ -58,6 +65,9 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
    * within it. The rule then means the same in a file of JSON that does not show the list.
    */
   private List<Split> withListOfLinks(List<Split> splits) throws IOException {
+    if (splits.isEmpty()) {
+      return splits;
+    }
     Split first = splits.getFirst();
     String target = first.settings().columns().stream().skip(1).findFirst().orElse("");
     int dot = target.indexOf('.');

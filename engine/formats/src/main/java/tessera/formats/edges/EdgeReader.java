@@ -14,6 +14,11 @@ public interface EdgeReader {
   /** Cuts files, directories, globs and generated graphs into splits, in order. Never empty. */
   List<Split> split(FileInput input, long targetBytes) throws IOException;
 
+  /** The same for an input that may hold nothing. */
+  default List<Split> splitIfAny(FileInput input, long targetBytes) throws IOException {
+    return split(input, targetBytes);
+  }
+
   /** Cuts the rows that a table has gained since a snapshot. There may be none. */
   default List<Split> splitAdded(FileInput table, long since, long targetBytes) throws IOException {
     throw new UnsupportedOperationException("this reader knows no tables");

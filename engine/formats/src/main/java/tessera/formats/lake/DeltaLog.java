@@ -2,6 +2,7 @@ package tessera.formats.lake;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import io.delta.kernel.ScanBuilder;
 import io.delta.kernel.Snapshot;
 import io.delta.kernel.TableManager;
@@ -48,14 +49,20 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import tessera.api.BadInputException;
 import tessera.core.input.TablePart;
 import tessera.core.spi.FileStore;
 import tessera.formats.expressions.Operator;
@@ -72,20 +79,47 @@ public final class DeltaLog implements TableLog {
    */
   private static final String ROOT = "table:/root";
 
+  private static final ObjectReader JSON = new ObjectMapper().readerFor(JsonNode.class);
+  private static final Pattern COMMIT = Pattern.compile("(0\\d{19})\\.json");
+
   @Override
-  public List<File> plan(FileStore store, String table, Query query) throws IOException {
-    Access access = new Access(store, new LogFiles(store, LogFiles.plain(table)));
+  public String pin(FileStore store, String table) throws IOException {
+    return store.list(rootOf(table) + "/_delta_log").stream()
+        .map(file -> COMMIT.matcher(file.name()))
+        .filter(Matcher::matches)
+        .map(name -> name.group(1))
+        .max(Comparator.naturalOrder())
+        .orElseThrow(
+            () ->
+                new BadInputException(
+                    "%s is %s that cannot be read: its log has no commit"
+                        .formatted(table, FORMAT)));
+  }
+
+  @Override
+  public List<File> plan(FileStore store, String table, String pin, Query query)
+      throws IOException {
+    Access access = new Access(store, new LogFiles(store, rootOf(table)));
     return access.files.run(
         FORMAT,
         () -> {
-          Engine engine = DefaultEngine.create(access);
-          Version version =
-              new Version(
-                  access, LogFiles.plain(table), TableManager.loadSnapshot(ROOT).build(engine));
+          Version version = new Version(access, rootOf(table), pin);
           return query.since().isPresent()
               ? version.addedSince(query.since().get())
-              : version.scan(engine, query);
+              : version.scan(query);
         });
+  }
+
+  @Override
+  public boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
+      throws IOException {
+    Access access = new Access(store, new LogFiles(store, rootOf(table)));
+    return access.files.run(
+        FORMAT, () -> new Version(access, rootOf(table), pin).hasHad(locations));
+  }
+
+  private static String rootOf(String table) {
+    return LogFiles.plain(table).replaceFirst("/_delta_log$", "");
   }
 
   @Override
@@ -110,19 +144,23 @@ public final class DeltaLog implements TableLog {
   private static final class Version {
     private final Access access;
     private final String table;
+    private final Engine engine;
     private final Snapshot snapshot;
     private final String mapping;
     private final List<TablePart.Column> columns = new ArrayList<>();
+    private final SharedParts parts;
 
-    Version(Access access, String table, Snapshot snapshot) {
+    Version(Access access, String table, String pin) {
       this.access = access;
       this.table = table;
-      this.snapshot = snapshot;
+      engine = DefaultEngine.create(access);
+      snapshot = TableManager.loadSnapshot(ROOT).atVersion(Long.parseLong(pin)).build(engine);
       mapping = snapshot.getTableProperties().getOrDefault("delta.columnMapping.mode", "none");
       snapshot.getSchema().fields().forEach(field -> describe(field, Optional.empty()));
+      parts = new SharedParts(snapshot.getVersion(), table, columns);
     }
 
-    List<File> scan(Engine engine, Query query) throws IOException {
+    List<File> scan(Query query) throws IOException {
       ScanBuilder all = snapshot.getScanBuilder();
       ScanBuilder scan =
           query
@@ -131,26 +169,29 @@ public final class DeltaLog implements TableLog {
               .map(all::withFilter)
               .orElse(all);
       List<File> planned = new ArrayList<>();
-      for (var batch : scan.build().getScanFiles(engine).toInMemoryList()) {
-        for (Row row : batch.getRows().toInMemoryList()) {
-          FileStatus file = InternalScanFileUtils.getAddFileStatus(row);
-          Stream<TablePart.Deletes> deletes =
-              Stream.ofNullable(InternalScanFileUtils.getDeletionVectorDescriptorFromRow(row))
-                  .map(
-                      vector ->
-                          new TablePart.DeltaVector(
-                              table,
-                              vector.getStorageType(),
-                              vector.getPathOrInlineDv(),
-                              vector.getOffset(),
-                              vector.getSizeInBytes(),
-                              vector.getCardinality()));
-          planned.add(
-              fileOf(
-                  file.getPath(),
-                  file.getSize(),
-                  InternalScanFileUtils.getPartitionValues(row),
-                  deletes.toList()));
+      // A batch may have the statistics of every column, so only one is held.
+      try (var batches = scan.build().getScanFiles(engine)) {
+        while (batches.hasNext()) {
+          for (Row row : batches.next().getRows().toInMemoryList()) {
+            FileStatus file = InternalScanFileUtils.getAddFileStatus(row);
+            Stream<TablePart.Deletes> deletes =
+                Stream.ofNullable(InternalScanFileUtils.getDeletionVectorDescriptorFromRow(row))
+                    .map(
+                        vector ->
+                            new TablePart.DeltaVector(
+                                table,
+                                vector.getStorageType(),
+                                vector.getPathOrInlineDv(),
+                                vector.getOffset(),
+                                vector.getSizeInBytes(),
+                                vector.getCardinality()));
+            planned.add(
+                fileOf(
+                    file.getPath(),
+                    file.getSize(),
+                    InternalScanFileUtils.getPartitionValues(row),
+                    deletes.toList()));
+          }
         }
       }
       return planned;
@@ -162,13 +203,8 @@ public final class DeltaLog implements TableLog {
         throw access.files.unknown(since);
       }
       List<File> planned = new ArrayList<>();
-      var json = new ObjectMapper().readerFor(JsonNode.class);
       for (long version = since + 1; version <= snapshot.getVersion(); version++) {
-        String commit = String.format(Locale.ROOT, "%s/_delta_log/%020d.json", table, version);
-        if (access.files.sizeOf(commit).isEmpty()) {
-          throw access.files.unknown(since);
-        }
-        for (JsonNode action : json.<JsonNode>readValues(access.files.read(commit)).readAll()) {
+        for (JsonNode action : actionsOf(version).orElseThrow(() -> access.files.unknown(since))) {
           JsonNode added = action.path("add");
           boolean isNew = added.path("dataChange").asBoolean();
           if (action.path("remove").path("dataChange").asBoolean()
@@ -179,30 +215,59 @@ public final class DeltaLog implements TableLog {
             added
                 .path("partitionValues")
                 .forEachEntry((column, value) -> partition.put(column, value.asText("")));
-            Path path = new Path(new Path(ROOT), new Path(URI.create(added.path("path").asText())));
-            planned.add(fileOf(path.toString(), added.path("size").asLong(), partition, List.of()));
+            planned.add(fileOf(pathOf(added), added.path("size").asLong(), partition, List.of()));
           }
         }
       }
       return planned;
     }
 
+    /** Undoes one commit after another. */
+    boolean hasHad(Set<String> locations) throws IOException {
+      Set<String> then = new HashSet<>();
+      scan(Query.ALL).forEach(file -> then.add(file.location()));
+      for (long version = snapshot.getVersion(); !then.equals(locations); version--) {
+        Optional<List<JsonNode>> actions = version > 0 ? actionsOf(version) : Optional.empty();
+        if (actions.isEmpty()) {
+          return false;
+        }
+        locationsIn(actions.get(), "add").forEach(then::remove);
+        locationsIn(actions.get(), "remove").forEach(then::add);
+      }
+      return true;
+    }
+
+    private Stream<String> locationsIn(List<JsonNode> actions, String kind) {
+      return actions.stream()
+          .filter(action -> action.hasNonNull(kind))
+          .map(action -> access.locate(pathOf(action.path(kind))));
+    }
+
+    /** Empty if the commit has been cleaned up. */
+    private Optional<List<JsonNode>> actionsOf(long version) throws IOException {
+      String commit = String.format(Locale.ROOT, "%s/_delta_log/%020d.json", table, version);
+      return access.files.sizeOf(commit).isEmpty()
+          ? Optional.empty()
+          : Optional.of(JSON.<JsonNode>readValues(access.files.read(commit)).readAll());
+    }
+
+    private static String pathOf(JsonNode file) {
+      return new Path(new Path(ROOT), new Path(URI.create(file.path("path").asText()))).toString();
+    }
+
     private File fileOf(
         String path, long bytes, Map<String, String> partition, List<TablePart.Deletes> deletes) {
-      List<TablePart.Column> own =
-          columns.stream()
-              .map(
-                  column -> {
-                    String value = partition.get(column.storedNames().getFirst());
-                    return value == null || value.isEmpty()
-                        ? column
-                        : column.with(Optional.of(value));
-                  })
-              .toList();
-      return new File(
-          access.locate(path),
-          bytes,
-          new TablePart("snapshot %d of %s".formatted(snapshot.getVersion(), table), own, deletes));
+      Map<String, Optional<String>> values = new TreeMap<>();
+      for (TablePart.Column column : columns) {
+        String value = partition.get(column.storedNames().getFirst());
+        if (value != null && !value.isEmpty()) {
+          boolean isReal = column.type().equals(ValueType.REAL.name());
+          // That is how delta-rs spells it.
+          values.put(
+              column.name(), Optional.of(isReal ? value.replaceFirst("inf$", "Infinity") : value));
+        }
+      }
+      return new File(access.locate(path), bytes, parts.of(values, deletes));
     }
 
     private void describe(StructField field, Optional<TablePart.Column> parent) {

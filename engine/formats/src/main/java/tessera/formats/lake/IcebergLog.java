@@ -1,49 +1,50 @@
 package tessera.formats.lake;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
-import org.apache.iceberg.ContentFile;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataOperations;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.FileMetadata;
-import org.apache.iceberg.FileScanTask;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
+import org.apache.iceberg.SnapshotChanges;
+import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.deletes.PositionDeleteIndex;
+import org.apache.iceberg.expressions.Evaluator;
 import org.apache.iceberg.expressions.Expression;
 import org.apache.iceberg.expressions.Expressions;
-import org.apache.iceberg.io.CloseableIterable;
-import org.apache.iceberg.io.FileIO;
-import org.apache.iceberg.io.InputFile;
-import org.apache.iceberg.io.OutputFile;
-import org.apache.iceberg.io.SeekableInputStream;
+import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
+import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.mapping.MappedField;
 import org.apache.iceberg.mapping.NameMapping;
 import org.apache.iceberg.mapping.NameMappingParser;
 import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.apache.iceberg.util.DateTimeUtil;
-import org.apache.iceberg.util.PartitionUtil;
 import org.apache.iceberg.util.SnapshotUtil;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -58,126 +59,166 @@ import tessera.formats.records.ValueType;
 /** Plans the scan of an Iceberg table, given its directory or one of its files of metadata. */
 public final class IcebergLog implements TableLog {
   private static final String FORMAT = "an Iceberg table";
-  private static final Pattern METADATA =
-      Pattern.compile("v?(\\d{1,18})\\b.*\\.metadata\\.json(\\.gz)?");
 
+  /** The pin is the metadata itself, since later commits may delete its file. */
   @Override
-  public List<File> plan(FileStore store, String table, Query query) throws IOException {
-    String root =
-        LogFiles.plain(table).replaceFirst("/metadata/[^/]*\\.metadata\\.json(\\.gz)?$", "");
-    boolean isDirectory = root.equals(LogFiles.plain(table));
-    String current = isDirectory ? latestIn(store, root) : table;
+  public String pin(FileStore store, String table) throws IOException {
+    String root = rootOf(table);
     LogFiles files = new LogFiles(store, root);
     return files.run(
         FORMAT,
-        () -> {
-          TableMetadata metadata = TableMetadataParser.read(new Access(files, root), current);
-          // Nessie keeps the commits of all its branches in the one directory.
-          if (isDirectory && metadata.properties().containsKey("nessie.commit.id")) {
-            throw noCurrentVersion(root);
-          }
-          Access access = new Access(files, metadata.location());
-          return plan(
-              new BaseTable(new StaticTableOperations(metadata, access), root), access, query);
-        });
+        () ->
+            TableMetadataParser.toJson(
+                root.equals(LogFiles.plain(table))
+                    ? new IcebergVersions(files, root)
+                        .currentAmong(files.ask(() -> store.list(root + "/metadata")))
+                    : TableMetadataParser.read(new IcebergFiles(files, root), table)));
   }
 
-  /**
-   * Only a catalog knows which of two commits with one number has won, or which of two tables is
-   * live.
-   */
-  private static String latestIn(FileStore store, String table) throws IOException {
-    TreeMap<Long, List<String>> byNumber = new TreeMap<>();
-    for (FileStore.Entry file : store.list(table + "/metadata")) {
-      Matcher name = METADATA.matcher(file.name());
-      // A commit without a catalog is first written under a bare UUID.
-      if (name.matches() && !file.name().matches("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-.*")) {
-        byNumber
-            .computeIfAbsent(Long.valueOf(name.group(1)), _ -> new ArrayList<>())
-            .add(file.location());
+  @Override
+  public List<File> plan(FileStore store, String table, String pin, Query query)
+      throws IOException {
+    LogFiles files = new LogFiles(store, rootOf(table));
+    return files.run(FORMAT, () -> new Version(files, rootOf(table), pin).plan(query));
+  }
+
+  @Override
+  public boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
+      throws IOException {
+    LogFiles files = new LogFiles(store, rootOf(table));
+    return files.run(FORMAT, () -> new Version(files, rootOf(table), pin).hasHad(locations));
+  }
+
+  private static String rootOf(String table) {
+    return LogFiles.plain(table).replaceFirst("/metadata/[^/]*\\.metadata\\.json(\\.gz)?$", "");
+  }
+
+  private static final class Version {
+    /** Only the calling task may use the store. */
+    private final ExecutorService inline = MoreExecutors.newDirectExecutorService();
+
+    private final IcebergFiles access;
+    private final Table table;
+    private final List<TablePart.Column> columns = new ArrayList<>();
+
+    Version(LogFiles files, String root, String pin) {
+      TableMetadata metadata = TableMetadataParser.fromJson(root, pin);
+      access = new IcebergFiles(files, metadata.location());
+      table = new BaseTable(new StaticTableOperations(metadata, access), root);
+      Optional<NameMapping> mapping =
+          Optional.ofNullable(table.properties().get(TableProperties.DEFAULT_NAME_MAPPING))
+              .map(NameMappingParser::fromJson);
+      table
+          .schema()
+          .columns()
+          .forEach(field -> describe(field, Optional.empty(), mapping, columns));
+    }
+
+    List<File> plan(Query query) throws IOException {
+      Snapshot current = table.currentSnapshot();
+      if (current == null) {
+        if (query.since().isPresent()) {
+          throw access.files().unknown(query.since().get());
+        }
+        return List.of();
       }
-    }
-    if (byNumber.isEmpty()
-        || byNumber.lastEntry().getValue().size() > 1
-        || byNumber.getOrDefault(0L, List.of()).size() > 1) {
-      throw noCurrentVersion(table);
-    }
-    return byNumber.lastEntry().getValue().getFirst();
-  }
-
-  private static BadInputException noCurrentVersion(String table) {
-    return new BadInputException(
-        "%s is %s whose files do not show which version is current; give the *.metadata.json that its catalog names"
-            .formatted(table, FORMAT));
-  }
-
-  private static List<File> plan(Table table, Access access, Query query) throws IOException {
-    Snapshot current = table.currentSnapshot();
-    List<File> planned = new ArrayList<>();
-    if (current == null || query.since().equals(Optional.of(current.snapshotId()))) {
+      Expression filter =
+          query.where().flatMap(new Filters(table.schema())::of).orElse(Expressions.alwaysTrue());
+      SharedParts parts = new SharedParts(current.snapshotId(), table.name(), columns);
+      List<File> planned = new ArrayList<>();
+      if (query.since().isPresent()) {
+        forEachAddedSince(
+            query.since().get(),
+            file -> {
+              if (mayMatch(file, filter)) {
+                planned.add(fileOf(file, List.of(), parts));
+              }
+            });
+        return planned;
+      }
+      try (var tasks = table.newScan().filter(filter).planWith(inline).planFiles()) {
+        tasks.forEach(task -> planned.add(fileOf(task.file(), task.deletes(), parts)));
+      }
       return planned;
     }
-    query.since().ifPresent(since -> requireOnlyAppends(table, since, access.files));
-    Expression filter =
-        query.where().flatMap(new Filters(table.schema())::of).orElse(Expressions.alwaysTrue());
-    Optional<NameMapping> mapping =
-        Optional.ofNullable(table.properties().get(TableProperties.DEFAULT_NAME_MAPPING))
-            .map(NameMappingParser::fromJson);
-    List<TablePart.Column> columns = new ArrayList<>();
-    table.schema().columns().forEach(field -> describe(field, Optional.empty(), mapping, columns));
-    String snapshot = "snapshot %d of %s".formatted(current.snapshotId(), table.name());
-    // Only the calling task may use the store.
-    var inline = MoreExecutors.newDirectExecutorService();
-    try (CloseableIterable<FileScanTask> tasks =
-        query.since().isPresent()
-            ? table
-                .newIncrementalAppendScan()
-                .fromSnapshotExclusive(query.since().get())
-                .filter(filter)
-                .planWith(inline)
-                .planFiles()
-            : table.newScan().filter(filter).planWith(inline).planFiles()) {
-      for (FileScanTask task : tasks) {
-        Map<Integer, ?> partition = PartitionUtil.constantsMap(task);
-        List<TablePart.Column> own =
-            columns.stream()
-                .map(
-                    column ->
-                        partition.containsKey(column.id())
-                            ? column.with(
-                                spell(
-                                    table.schema().findType(column.id()),
-                                    partition.get(column.id())))
-                            : column)
-                .toList();
-        List<TablePart.Deletes> deletes =
-            task.deletes().stream().map(each -> deletesOf(each, task, table, access)).toList();
-        planned.add(
-            new File(
-                access.locateParquet(task.file()),
-                task.file().fileSizeInBytes(),
-                new TablePart(snapshot, own, deletes)));
-      }
-    }
-    return planned;
-  }
 
-  /** The library would silently pass over the other snapshots. A compaction changes no row. */
-  private static void requireOnlyAppends(Table table, long since, LogFiles files) {
-    long current = table.currentSnapshot().snapshotId();
-    if (!SnapshotUtil.isParentAncestorOf(table, current, since)) {
-      throw files.unknown(since);
-    }
-    for (Snapshot each : SnapshotUtil.ancestorsBetween(table, current, since)) {
-      if (!DataOperations.APPEND.equals(each.operation())
-          && !DataOperations.REPLACE.equals(each.operation())) {
-        throw files.notOnlyAdded(since, each.snapshotId());
+    /**
+     * The library's incremental scan goes by the names of operations: it would pass over deletes
+     * without a word, and over the rows of an overwrite that only adds.
+     */
+    private void forEachAddedSince(long since, Consumer<DataFile> added) {
+      long current = table.currentSnapshot().snapshotId();
+      if (since != current && !SnapshotUtil.isParentAncestorOf(table, current, since)) {
+        throw access.files().unknown(since);
       }
+      for (Snapshot each : SnapshotUtil.ancestorsBetween(table, current, since)) {
+        // A compaction changes no row.
+        if (DataOperations.REPLACE.equals(each.operation())) {
+          continue;
+        }
+        var changes = SnapshotChanges.builderFor(table).snapshot(each).build();
+        if (!DataOperations.APPEND.equals(each.operation())
+            && !(Iterables.isEmpty(changes.removedDataFiles())
+                && Iterables.isEmpty(changes.addedDeleteFiles())
+                && Iterables.isEmpty(changes.removedDeleteFiles()))) {
+          throw access.files().notOnlyAdded(since, each.snapshotId());
+        }
+        changes.addedDataFiles().forEach(added);
+      }
+    }
+
+    private boolean mayMatch(DataFile file, Expression filter) {
+      PartitionSpec spec = specOf(file);
+      return new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter))
+              .eval(file.partition())
+          && new InclusiveMetricsEvaluator(table.schema(), filter).eval(file);
+    }
+
+    boolean hasHad(Set<String> locations) throws IOException {
+      String count = String.valueOf(locations.size());
+      for (Snapshot each : SnapshotUtil.currentAncestors(table)) {
+        Map<String, String> summary = Objects.requireNonNullElse(each.summary(), Map.of());
+        if (summary.getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, count).equals(count)) {
+          Set<String> then = new HashSet<>();
+          try (var tasks =
+              table.newScan().useSnapshot(each.snapshotId()).planWith(inline).planFiles()) {
+            tasks.forEach(task -> then.add(access.locate(task.file().location())));
+          }
+          if (then.equals(locations)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    private File fileOf(DataFile file, List<DeleteFile> deletes, SharedParts parts) {
+      Map<String, Optional<String>> partition = new TreeMap<>();
+      List<PartitionField> fields = specOf(file).fields();
+      for (int at = 0; at < fields.size(); at++) {
+        int id = fields.get(at).sourceId();
+        Type type = table.schema().findType(id);
+        if (type != null && fields.get(at).transform().isIdentity()) {
+          partition.put(
+              table.schema().findColumnName(id),
+              spell(type, file.partition().get(at, Object.class)));
+        }
+      }
+      return new File(
+          access.locateParquet(file),
+          file.fileSizeInBytes(),
+          parts.of(
+              partition,
+              deletes.stream().map(each -> deletesOf(each, file, table, access)).toList()));
+    }
+
+    private PartitionSpec specOf(DataFile file) {
+      return Objects.requireNonNull(table.specs().get(file.specId()));
     }
   }
 
   private static TablePart.Deletes deletesOf(
-      DeleteFile file, FileScanTask task, Table table, Access access) {
+      DeleteFile file, DataFile data, Table table, IcebergFiles access) {
     if (file.format() == FileFormat.PUFFIN) {
       return new TablePart.IcebergVector(
           access.locate(file.location()),
@@ -185,7 +226,7 @@ public final class IcebergLog implements TableLog {
           Math.toIntExact(file.contentSizeInBytes()),
           file.recordCount());
     } else if (file.content() == FileContent.POSITION_DELETES) {
-      return new TablePart.Positions(access.locateParquet(file), task.file().location());
+      return new TablePart.Positions(access.locateParquet(file), data.location());
     }
     return new TablePart.Equalities(
         access.locateParquet(file),
@@ -330,89 +371,6 @@ public final class IcebergLog implements TableLog {
                       },
                       column,
                       literal));
-    }
-  }
-
-  /** The library's view of the store. */
-  private record Access(LogFiles files, String recordedRoot) implements FileIO {
-    String locate(String path) {
-      return files.locate(path, recordedRoot);
-    }
-
-    String locateParquet(ContentFile<?> file) {
-      if (file.format() != FileFormat.PARQUET) {
-        throw new BadInputException(
-            "%s is %s, and only Parquet is read as a part of an Iceberg table"
-                .formatted(locate(file.location()), file.format()));
-      }
-      return locate(file.location());
-    }
-
-    @Override
-    public InputFile newInputFile(String path) {
-      return new StoredFile(files, path, locate(path));
-    }
-
-    @Override
-    public OutputFile newOutputFile(String path) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public void deleteFile(String path) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Map<String, String> properties() {
-      return Map.of();
-    }
-  }
-
-  private record StoredFile(LogFiles files, String location, String stored) implements InputFile {
-    @Override
-    public long getLength() {
-      try {
-        return files.sizeOf(stored).orElse(0L);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-
-    @Override
-    public boolean exists() {
-      return getLength() > 0;
-    }
-
-    @Override
-    public SeekableInputStream newStream() {
-      LogFiles.Content content;
-      try {
-        content = files.read(stored);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      return new SeekableInputStream() {
-        @Override
-        public long getPos() {
-          return content.position();
-        }
-
-        @Override
-        public void seek(long position) {
-          content.seek(position);
-        }
-
-        @Override
-        public int read() {
-          return content.read();
-        }
-
-        @Override
-        public int read(byte[] into, int offset, int length) {
-          return content.read(into, offset, length);
-        }
-      };
     }
   }
 }

@@ -39,11 +39,6 @@ public record RecordFiles(FileStore files) {
     return split(input, TableLog.Query.ALL, targetBytes, /* mayBeEmpty= */ false);
   }
 
-  /** Refuses all that {@link #split} would, except an input for being empty. */
-  public void checkFiles(FileInput input) throws IOException {
-    split(input, TableLog.Query.ALL, Long.MAX_VALUE, /* mayBeEmpty= */ true);
-  }
-
   /**
    * For a directory of which only some children are read. Throws if its writer has not finished.
    */

@@ -41,6 +41,8 @@ final class Splitter {
   /** That of the file which is being added. */
   private Optional<TablePart> part = Optional.empty();
 
+  private boolean hasHiddenDirectory;
+
   Splitter(FileStore files, FileInput input, TableLog.Query query, long targetBytes) {
     this.query = query;
     this.files = files;
@@ -64,9 +66,9 @@ final class Splitter {
         if (isSkipped(match)) {
           continue;
         }
-        Optional<TableLog> log = tables.logOf(match);
-        if (log.isPresent()) {
-          addTable(log.get().plan(files, match.location(), query));
+        Optional<PinnedTable> table = PinnedTable.of(files, match);
+        if (table.isPresent()) {
+          addTable(table.get().plan(query));
           continue;
         } else if (query.since().isPresent()) {
           throw new BadInputException(
@@ -92,7 +94,8 @@ final class Splitter {
         }
       }
     }
-    if (splits.isEmpty() && !mayBeEmpty) {
+    // A hidden directory may hold the files of a writer that has not finished.
+    if (splits.isEmpty() && (!mayBeEmpty || hasHiddenDirectory)) {
       String hint =
           hasDirectory
               ? " (names that start with _ or . are skipped)"
@@ -140,6 +143,7 @@ final class Splitter {
     tables.refuseIfRoot(directory, children);
     for (Entry child : children) {
       if (Glob.isHidden(child.name()) || isSkipped(child)) {
+        hasHiddenDirectory |= child.directory();
         continue;
       }
       if (child.directory()) {

@@ -39,6 +39,9 @@ final class TableFormats {
           ICEBERG,
           new Format("snapshot", "a Paimon table", "snapshot-\\d+"));
 
+  private static final Pattern ICEBERG_METADATA =
+      Pattern.compile("(?s).*/metadata/[^/]*\\.metadata\\.json(\\.gz)?");
+
   /** Hive has no marker, but keeps each transaction in a directory named after its number. */
   private static final Pattern HIVE_TRANSACTION =
       Pattern.compile("(base|delta|delete_delta)_\\d{7}(_v?\\d+)*");
@@ -63,24 +66,26 @@ final class TableFormats {
   }
 
   /**
-   * The reader of the table that an input names: by its directory, or by a file of Iceberg's
-   * metadata.
+   * The logs of the table that an input names: by its directory, by Delta's log, or by a file of
+   * Iceberg's metadata.
    */
-  Optional<TableLog> logOf(Entry input) throws IOException {
+  List<PinnedTable.Kind> logsOf(Entry input) throws IOException {
     if (!input.directory()) {
-      return input.location().matches("(?s).*/metadata/[^/]*\\.metadata\\.json(\\.gz)?")
-          ? Optional.of(TableLog.iceberg())
-          : Optional.empty();
+      return ICEBERG_METADATA.matcher(input.location()).matches()
+          ? List.of(PinnedTable.Kind.ICEBERG)
+          : List.of();
+    } else if (marks(input, DELTA)) {
+      return List.of(PinnedTable.Kind.DELTA);
     }
-    List<Entry> children = files.list(input.location());
-    for (Format format : List.of(DELTA, ICEBERG)) {
-      for (Entry child : children) {
-        if (marks(child, format)) {
-          return Optional.of(format.equals(DELTA) ? TableLog.delta() : TableLog.iceberg());
-        }
+    List<PinnedTable.Kind> logs = new ArrayList<>();
+    for (Entry child : files.list(input.location())) {
+      if (marks(child, DELTA)) {
+        logs.add(PinnedTable.Kind.DELTA);
+      } else if (marks(child, ICEBERG)) {
+        logs.add(PinnedTable.Kind.ICEBERG);
       }
     }
-    return Optional.empty();
+    return logs;
   }
 
   private boolean marks(Entry child, Format format) throws IOException {

@@ -3,6 +3,7 @@ package tessera.formats.records;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import tessera.core.input.TablePart;
 import tessera.core.spi.FileStore;
@@ -24,8 +25,15 @@ public interface TableLog {
   /** A file of Parquet, with the size that the log gives it. */
   record File(String location, long bytes, TablePart part) {}
 
-  /** The files of the latest snapshot that the store's listing shows. */
-  List<File> plan(FileStore store, String table, Query query) throws IOException;
+  /** The latest version that the store shows, in a form that later commits leave valid. */
+  String pin(FileStore store, String table) throws IOException;
+
+  /** The files of a pinned version. */
+  List<File> plan(FileStore store, String table, String pin, Query query) throws IOException;
+
+  /** Whether that version, or an earlier one that the log still has, has exactly these files. */
+  boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
+      throws IOException;
 
   /** Hands over the positions, from 0, in a deletion vector of this format. */
   void readVector(FileStore store, TablePart.Deletes vector, LongConsumer rows) throws IOException;

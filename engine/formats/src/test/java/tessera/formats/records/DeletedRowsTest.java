@@ -3,9 +3,12 @@ package tessera.formats.records;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ObjLongConsumer;
@@ -19,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.core.input.Split;
 import tessera.core.input.TablePart;
+import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.local.LocalFileStore;
@@ -49,7 +53,69 @@ class DeletedRowsTest {
             List.of(
                 new TablePart.Positions(positions, "this"),
                 new TablePart.Equalities(values, List.of("dst"))));
-    EdgeReader reader = Storage.links(new LocalFileStore());
+
+    assertThat(sourcesIn(data, part, new LocalFileStore()))
+        .isEqualTo(
+            LongStream.range(0, 1000).filter(at -> at % 7 >= 2 && at % 10 >= 3).boxed().toList());
+  }
+
+  @Test
+  void positionsApplyToAPathBeyondAscii() throws IOException {
+    String path = "/données/表/😀.parquet";
+    String positions =
+        write(
+            "positions",
+            "required binary file_path; required int64 pos;",
+            1,
+            (row, _) -> row.append("file_path", path).append("pos", 1L));
+    var part = partWith(List.of(new TablePart.Positions(positions, path)));
+
+    assertThat(sourcesIn(links(3), part, new LocalFileStore())).containsExactly(0L, 2L);
+  }
+
+  @Test
+  void dataIsSearchedOnceForAllFilesOfEqualities() throws IOException {
+    String data = links(11);
+    List<TablePart.Deletes> deletes = new ArrayList<>();
+    for (long key : LongStream.range(0, 10).toArray()) {
+      String file =
+          write("key" + key, "required int64 a = 1;", 1, (row, _) -> row.append("a", key));
+      deletes.add(new TablePart.Equalities(file, List.of("src")));
+    }
+    FileStore local = new LocalFileStore();
+    List<Object> opened = new ArrayList<>();
+    InvocationHandler counting =
+        (_, method, arguments) -> {
+          if (method.getName().equals("open")) {
+            opened.add(arguments[0]);
+          }
+          return method.invoke(local, arguments);
+        };
+    Class<?>[] type = {FileStore.class};
+    var store = (FileStore) Proxy.newProxyInstance(getClass().getClassLoader(), type, counting);
+    assertThat(sourcesIn(data, partWith(deletes.subList(0, 1)), store)).hasSize(10);
+    int forOneFile = Collections.frequency(opened, data);
+    opened.clear();
+
+    assertThat(sourcesIn(data, partWith(deletes), store)).containsExactly(10L);
+    assertThat(Collections.frequency(opened, data)).isEqualTo(forOneFile);
+  }
+
+  private String links(int rows) throws IOException {
+    return write(
+        "data",
+        "required int64 a = 1; required int64 b = 2;",
+        rows,
+        (row, at) -> row.append("a", at).append("b", at));
+  }
+
+  private static TablePart partWith(List<TablePart.Deletes> deletes) {
+    return new TablePart("snapshot 1", List.of(column("src", 1), column("dst", 2)), deletes);
+  }
+
+  private static List<Long> sourcesIn(String data, TablePart part, FileStore store)
+      throws IOException {
+    EdgeReader reader = Storage.links(store);
     List<Long> found = new ArrayList<>();
 
     for (Split plain : reader.split(data, 2000)) {
@@ -69,9 +135,7 @@ class DeletedRowsTest {
           (sources, _, _, count) -> Arrays.stream(sources, 0, count).forEach(found::add));
     }
 
-    assertThat(found)
-        .isEqualTo(
-            LongStream.range(0, 1000).filter(at -> at % 7 >= 2 && at % 10 >= 3).boxed().toList());
+    return found;
   }
 
   private static TablePart.Column column(String name, int id) {

@@ -9,12 +9,10 @@ import tessera.api.FileInput;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
-import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.core.step.Steps;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
-import tessera.formats.generate.Recipes;
 import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
 import tessera.graph.input.ChangeBatches;
@@ -184,25 +182,6 @@ public record GraphFiles(
 
   /** An empty input is a mistake, but a night may well have no changes or no removals. */
   private List<Split> splitUnlessEmpty(FileInput input, long splitBytes) throws IOException {
-    String location = input.name();
-    Optional<FileStore.Entry> entry =
-        Recipes.isRecipe(location) ? Optional.empty() : store.describe(location);
-    boolean empty =
-        entry.isPresent()
-            && (entry.get().directory()
-                ? store.list(location).stream().allMatch(GraphFiles::holdsNothing)
-                : entry.get().bytes() == 0);
-    if (!empty) {
-      return split(input, splitBytes);
-    }
-    // A file may also have no bytes because it was cut, or is a pipe, or is still being written.
-    if (!store.rules().isFirst()) {
-      new RecordFiles(store).checkFiles(input);
-    }
-    return List.of();
-  }
-
-  private static boolean holdsNothing(FileStore.Entry child) {
-    return !child.directory() && (child.bytes() == 0 || Glob.isHidden(child.name()));
+    return SavedGraph.refuseAmong(reader.splitIfAny(input, splitBytes));
   }
 }

@@ -1,0 +1,104 @@
+package tessera.formats.records;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tessera.api.BadInputException;
+import tessera.core.listing.TablePins;
+import tessera.core.spi.FileStore;
+import tessera.core.spi.FileStore.Entry;
+
+/** An Iceberg or Delta table, with the log and the version by which it is read. */
+record PinnedTable(FileStore files, String location, Kind kind, String version) {
+  /** Recorded listings hold these names. */
+  enum Kind {
+    DELTA,
+    ICEBERG;
+
+    TableLog log() {
+      return this == DELTA ? TableLog.delta() : TableLog.iceberg();
+    }
+  }
+
+  /** A pin is a line with the kind, and then the version. */
+  public static final class Pins implements TablePins {
+    @Override
+    public Optional<byte[]> pin(FileStore files, Entry input) throws IOException {
+      return latest(files, input).map(table -> (table.kind + "\n" + table.version).getBytes(UTF_8));
+    }
+  }
+
+  /** The table that an input names, if it does: as the job's listing fixed it, or else as it is. */
+  static Optional<PinnedTable> of(FileStore files, Entry input) throws IOException {
+    Optional<byte[]> pin = files.pinOf(input.location());
+    if (pin.isEmpty()) {
+      return latest(files, input);
+    }
+    String[] parts = new String(pin.get(), UTF_8).split("\n", 2);
+    return Optional.of(new PinnedTable(files, input.location(), Kind.valueOf(parts[0]), parts[1]));
+  }
+
+  List<TableLog.File> plan(TableLog.Query query) throws IOException {
+    return kind.log().plan(files, location, version, query);
+  }
+
+  private static Optional<PinnedTable> latest(FileStore files, Entry input) throws IOException {
+    List<Kind> kinds = new TableFormats(files).logsOf(input);
+    return switch (kinds.size()) {
+      case 0 -> Optional.empty();
+      case 1 -> Optional.of(latest(files, input.location(), kinds.getFirst()));
+      default -> Optional.of(ofTwoLogs(files, input.location()));
+    };
+  }
+
+  private static PinnedTable latest(FileStore files, String location, Kind kind)
+      throws IOException {
+    return new PinnedTable(files, location, kind, kind.log().pin(files, location));
+  }
+
+  /**
+   * A table that was converted in place keeps its old log, and one that is mirrored has a second,
+   * which may lag. Either way the live log has been where the other is. Their times would not tell,
+   * since a mirror is written last.
+   */
+  private static PinnedTable ofTwoLogs(FileStore files, String location) throws IOException {
+    String cause = "neither continues the other";
+    try {
+      PinnedTable delta = latest(files, location, Kind.DELTA);
+      PinnedTable iceberg = latest(files, location, Kind.ICEBERG);
+      Optional<Set<String>> ofDelta = delta.wholeFiles();
+      Optional<Set<String>> ofIceberg = iceberg.wholeFiles();
+      if (ofDelta.isPresent() && ofDelta.equals(ofIceberg)) {
+        return delta;
+      }
+      boolean deltaContinues = delta.hasHad(ofIceberg);
+      if (deltaContinues != iceberg.hasHad(ofDelta)) {
+        return deltaContinues ? delta : iceberg;
+      }
+    } catch (BadInputException e) {
+      cause = "they cannot be compared (%s)".formatted(e.getMessage());
+    }
+    throw new BadInputException(
+        "%s has both a Delta and an Iceberg log, and %s; give its _delta_log, or its current metadata/*.metadata.json, as the input"
+            .formatted(location, cause));
+  }
+
+  /** Empty if some have deleted rows, so that their names do not say what the table holds. */
+  private Optional<Set<String>> wholeFiles() throws IOException {
+    List<TableLog.File> all = plan(TableLog.Query.ALL);
+    return all.stream().allMatch(file -> file.part().deletes().isEmpty())
+        ? Optional.of(all.stream().map(TableLog.File::location).collect(Collectors.toSet()))
+        : Optional.empty();
+  }
+
+  private boolean hasHad(Optional<Set<String>> locations) throws IOException {
+    // Most tables were empty once.
+    return locations.isPresent()
+        && !locations.get().isEmpty()
+        && kind.log().hasHad(files, location, version, locations.get());
+  }
+}
