@@ -42,6 +42,11 @@ public final class LoneTask implements Task {
   }
 
   @Override
+  public byte[] shared() {
+    return new byte[0];
+  }
+
+  @Override
   public Optional<byte[]> foresee() {
     return Optional.empty();
   }
