@@ -71,6 +71,22 @@ class CredentialsIT {
     }
   }
 
+  @Test
+  void nameNeitherHidesAnExpiryNorIsJudgedWithoutTheAuthority() throws Exception {
+    try (TestCluster cluster = new TestCluster(work, 1, 1)) {
+      grant("update", "--name", "prod", "--valid-for", "5d").succeeds();
+      grant("read", "--name", "prod").succeeds();
+      grant("node").succeeds();
+      assertThat(cluster.start("status").succeeds().out()).contains("of prod expire at");
+
+      assertThat(Command.start(work, "cluster", "revoke", "node", "prod").exitsWith(2).err())
+          .contains("only the authority knows");
+
+      grant("update", "--name", "prod").succeeds();
+      assertThat(cluster.start("status").succeeds().out()).doesNotContain("expire at");
+    }
+  }
+
   private void eachRoleDoesOnlyWhatItMay() {
     as("update", "table", "update", "counters", "counts", 7, 5).succeeds();
     List<Command> denied =

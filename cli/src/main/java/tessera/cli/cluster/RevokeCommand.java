@@ -116,6 +116,11 @@ final class RevokeCommand implements Action {
             .map(grant -> new Held(grant.identity(), true))
             .toList();
     if (!ClusterDirectory.exists(Path.of(which))) {
+      if (authority.isEmpty()) {
+        throw new BadInputException(
+            "only the authority knows whose name %s is; repeat this in its directory, or give a serial"
+                .formatted(which));
+      }
       if (named.isEmpty()) {
         throw new BadInputException(
             which + " names no valid credentials; \"tessera cluster credentials\" lists them");

@@ -37,14 +37,17 @@ final class ExpiryWarnings {
         .toList();
   }
 
-  /** Those that are still valid, and that no later ones of their name have replaced. */
+  /**
+   * Those that are still valid, and not replaced. A name says nothing: two holders may share one.
+   */
   private static List<Authority.Grant> expiringClients(
       ClusterDirectory directory, ProtocolClient client, Instant now) throws IOException {
-    Map<String, Authority.Grant> latest = new LinkedHashMap<>();
+    List<Authority.Grant> expiring = new ArrayList<>();
     for (Authority authority : directory.authority().stream().toList()) {
-      authority.issued().forEach(grant -> latest.put(grant.name(), grant));
+      authority.issued().stream()
+          .filter(grant -> !authority.wasReplaced(grant.identity()))
+          .forEach(expiring::add);
     }
-    List<Authority.Grant> expiring = new ArrayList<>(latest.values());
     expiring.removeIf(grant -> grant.identity().isNode() || grant.identity().hasExpired(now));
     expiring.removeIf(grant -> !grant.identity().expiresSoon(now));
     if (!expiring.isEmpty()) {

@@ -136,6 +136,19 @@ public record Authority(Path folder, String clusterId) {
     return earlier;
   }
 
+  /** Whether others have been granted in the directory that held these credentials. */
+  public boolean wasReplaced(Identity identity) {
+    return Files.exists(noteOfReplacing(identity));
+  }
+
+  void noteReplaced(Identity identity) throws IOException {
+    DurableFiles.write(noteOfReplacing(identity), "");
+  }
+
+  private Path noteOfReplacing(Identity identity) {
+    return folder.resolve(ISSUED).resolve(identity.serialText() + ".replaced");
+  }
+
   private Path copyOf(long serial) {
     return folder.resolve(ISSUED).resolve(HexFormat.of().toHexDigits(serial) + ".pem");
   }

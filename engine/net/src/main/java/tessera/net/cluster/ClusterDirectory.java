@@ -298,6 +298,11 @@ public final class ClusterDirectory {
     noteReplaced(output, List.of(new Held(grant.identity(), true)));
     DurableFiles.write(output.resolve(REPLACED).resolve(GRANTED_AT), placeOf(output));
     writeSettings(output);
+    for (Held each : replaced) {
+      if (each.certain()) {
+        authority.noteReplaced(each.identity());
+      }
+    }
     return grant;
   }
 
