@@ -110,6 +110,46 @@ class OutputDirectoryTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"part-00005", "model.bin"})
+  void aLaterFileAlsoStopsAJobThatTookOverAClaim(String name) throws IOException {
+    claim(true);
+    OutputDirectory output = claim(true);
+    put(name);
+    assertThatThrownBy(() -> publish(output, "part-00000", "model.bin"))
+        .hasMessageContaining(name + " appeared while the job ran");
+    assertThat(directory.resolve(name)).isEmptyFile();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatTheJobOfAnEarlierClaimHasMovedSinceIsReplaced(boolean whole) throws IOException {
+    OutputDirectory earlier = claim(true);
+    OutputDirectory output = claim(true);
+    Publication late = prepare(earlier, "part-00000", "model.bin");
+    moveFirstPart(earlier, late);
+    if (whole) {
+      earlier.publish(late);
+    }
+    publish(output, "part-00001");
+    assertThat(directory.toFile().list()).containsOnly("part-00001", "_SUCCESS");
+  }
+
+  @Test
+  void anInterruptedCommitWaitsForALaterFileToBeMovedAway() throws IOException {
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    moveFirstPart(output, publication);
+    Path mine = Files.writeString(directory.resolve("part-00001"), "x");
+    assertThatThrownBy(() -> output.publish(publication))
+        .hasMessageContaining("part-00001 appeared while the job ran");
+    assertThat(mine).hasContent("x");
+
+    Files.delete(mine);
+    output.publish(publication);
+    assertThat(output.whyNotPublished()).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 2})
   void anOutputWithAPartOfAnotherLengthIsNotPublished(int bytes) throws IOException {
     OutputDirectory output = claim(true);

@@ -52,10 +52,6 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
       }
       return listing;
     }
-
-    boolean hasMarker() {
-      return content.stream().anyMatch(entry -> entry.name().equals(OutputFiles.SUCCESS));
-    }
   }
 
   /**
@@ -73,7 +69,8 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
     }
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Listing present = Listing.of(files, location);
-      boolean interrupted = !present.claims.isEmpty() && !present.hasMarker();
+      boolean interrupted =
+          !present.claims.isEmpty() && OutputFiles.markerOf(files, location).isEmpty();
       if (interrupted) {
         refuseRunning(location, present.claims);
         for (long other : present.claims) {
@@ -102,7 +99,7 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
       boolean filled = !overwrite && !content.isEmpty();
       if (!contested && !filled && output.isClaimed()) {
         if (overwrite) {
-          output.recordReplaced(content);
+          output.oldFiles().record(content);
         }
         return claim;
       }

@@ -6,7 +6,6 @@ import static tessera.core.output.OutputFiles.SUCCESS;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -54,8 +53,7 @@ import tessera.protocol.encoding.Bytes;
  * finishes the commit from the <em>plan</em>, a copy of the {@link Publication} that is staged too.
  * A file that was moved before the interruption is known by its version, or else by its checksum.
  *
- * <p>The old files are the {@link OutputFiles} that were there when the claim was made, and those
- * that the jobs of earlier claims have published since. Nothing else is ever removed or replaced.
+ * <p>Nothing but the {@link OldFiles} is ever removed or replaced.
  */
 public record OutputDirectory(FileStore files, String location, long claim) {
   private static final Logger LOG = LoggerFactory.getLogger(OutputDirectory.class);
@@ -63,7 +61,6 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   private static final Pattern ANY_STAGING = Pattern.compile(STAGING + "([1-9a-f][0-9a-f]{12,15})");
   static final String BIN = "_bin";
   private static final String OWNER = "_owner-";
-  private static final String REPLACED = "_replaces";
   private static final String PLAN = "_plan-";
   private static final String VERSIONS = "_versions-";
 
@@ -112,14 +109,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.makeDirectory(staging() + "/" + OWNER + job);
   }
 
-  /** Keeps the names of the output among these entries, which the job is going to replace. */
-  void recordReplaced(List<FileStore.Entry> content) throws IOException {
-    String names =
-        content.stream()
-            .filter(OutputFiles.in(files, location))
-            .map(entry -> entry.name() + "\n")
-            .collect(Collectors.joining());
-    files.write(staging() + "/" + REPLACED, names.getBytes(UTF_8));
+  OldFiles oldFiles() {
+    return new OldFiles(files, location, staging(), Claims.followsOthers(claim));
   }
 
   /** Throws if the staging directory may be missing only because its file system is. */
@@ -188,7 +179,12 @@ public record OutputDirectory(FileStore files, String location, long claim) {
       }
     }
     Claims.Listing present = Claims.Listing.of(files, location);
-    oldAmong(present.content(), all.keySet(), overwrite);
+    oldFiles().among(present.content(), all.keySet(), overwrite);
+    List<FileStore.Entry> unexplained =
+        oldFiles().unexplainedAmong(present.content(), all.keySet());
+    if (!unexplained.isEmpty() && !anotherMayBeCommitting(present.claims())) {
+      throw OldFiles.appeared(unexplained.getFirst());
+    }
     List<String> lower =
         present.claims().stream()
             .filter(this::isHigherThan)
@@ -198,6 +194,18 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     recordVersions(publication, staged);
     files.write(staging() + "/" + PLAN + Long.toHexString(epoch), publication.encode());
     return publication;
+  }
+
+  /** A commit begins with a staged marker, and revokes the lower claims, this one among them. */
+  private boolean anotherMayBeCommitting(List<Long> claims) throws IOException {
+    for (long each : claims) {
+      List<FileStore.Entry> staged = files.list(location + "/" + stagingName(each));
+      if (!isClaimed(staged)
+          || (each != claim && staged.stream().anyMatch(file -> file.name().startsWith(SUCCESS)))) {
+        return true;
+      }
+    }
+    return !claims.contains(claim);
   }
 
   /** Keeps the winners' versions, by which they are known once they have been moved. */
@@ -381,13 +389,18 @@ public record OutputDirectory(FileStore files, String location, long claim) {
 
   /** A job that has only prepared may yet be cancelled, so its plan is not enough. */
   private boolean hasBegun(Publication plan) throws IOException {
+    Set<String> others = new HashSet<>(OutputFiles.lengthsOf(files.list(location)).keySet());
+    if (others.remove(SUCCESS)) {
+      // It may be what an interrupted discard has left of the old marker.
+      files.clearAfterDiscard(location, others, bin());
+    }
     Set<String> present = OutputFiles.lengthsOf(files.list(location)).keySet();
     if (files.describe(bin()).isEmpty()) {
       return true;
     }
     return plan.overwrite()
         && !present.contains(SUCCESS)
-        && (!present.containsAll(recordedAsReplaced().orElse(Set.of()))
+        && (!present.containsAll(oldFiles().recorded().orElse(Set.of()))
             || (Claims.followsOthers(claim) && hasRevokedAll(plan)));
   }
 
@@ -420,6 +433,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
         revoke(location + "/" + name);
       }
       if (progress == Progress.SOME_MOVED) {
+        requireFreeNames(publication);
         // It is gone, unless the store has carried out the request that made it a second time.
         files.delete(bin());
       } else {
@@ -503,11 +517,12 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     // Listed before the bin is seen to exist, so none of these is one of the new files.
     List<FileStore.Entry> present = Claims.Listing.of(files, location).content();
     if (files.describe(bin).isEmpty()) {
+      requireFreeNames(publication);
       return;
     }
     // A file with a winner's name is left for the move to replace.
     List<String> old =
-        oldAmong(present, publication.winners().keySet(), publication.overwrite()).stream()
+        oldFiles().among(present, publication.winners().keySet(), publication.overwrite()).stream()
             .filter(name -> !publication.winners().containsKey(name))
             .toList();
     // The old marker goes first, and alone: it must never stand beside a mix of old and new.
@@ -516,33 +531,24 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.delete(bin);
   }
 
-  /**
-   * The names of the old files. Throws if another entry is in the way: one with the name of a new
-   * file, or one that readers would take for a part of the new output.
-   */
-  private List<String> oldAmong(
-      List<FileStore.Entry> content, Set<String> newNames, boolean overwrite) throws IOException {
-    Optional<Set<String>> recorded = overwrite ? recordedAsReplaced() : Optional.of(Set.of());
-    boolean anyOutputIsOld = overwrite && (recorded.isEmpty() || Claims.followsOthers(claim));
-    Predicate<FileStore.Entry> isOutput = OutputFiles.in(files, location);
-    List<String> old = new ArrayList<>();
-    for (FileStore.Entry entry : content) {
-      boolean inTheWay = newNames.contains(entry.name()) || isOutput.test(entry);
-      boolean wasThere = recorded.orElse(Set.of()).contains(entry.name());
-      if (!entry.directory() && (wasThere || (inTheWay && anyOutputIsOld))) {
-        old.add(entry.name());
-      } else if (inTheWay) {
-        throw new BadInputException(
-            entry.location() + " appeared while the job ran; move it away, and resume the job");
+  /** After an interruption: throws if somebody's file has taken the name of one that is staged. */
+  private void requireFreeNames(Publication publication) throws IOException {
+    Predicate<String> mayBeOld = oldFiles().mayHaveName(publication.overwrite());
+    List<FileStore.Entry> present = files.list(location);
+    List<FileStore.Entry> staged = files.list(staging());
+    Map<String, Integer> checksums = Checksums.recordedAmong(files, staged);
+    checksums.keySet().retainAll(OutputFiles.lengthsOf(staged).keySet());
+    for (FileStore.Entry entry : present) {
+      Integer checksum = checksums.get(publication.winners().getOrDefault(entry.name(), ""));
+      // An object store moves by copying, so a file may be in both places.
+      if (checksum != null
+          && !entry.directory()
+          && !mayBeOld.test(entry.name())
+          && !Checksums.matches(files, entry, checksum)
+          && isPending(publication)) {
+        throw OldFiles.appeared(entry);
       }
     }
-    return old;
-  }
-
-  /** Empty if the claim has no such list, as without {@code --overwrite}. */
-  private Optional<Set<String>> recordedAsReplaced() throws IOException {
-    return OutputFiles.read(files, staging() + "/" + REPLACED)
-        .map(names -> names.lines().collect(Collectors.toSet()));
   }
 
   /** The file that is to become {@code _SUCCESS}. Without it, nothing can be published. */

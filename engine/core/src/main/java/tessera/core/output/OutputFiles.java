@@ -129,7 +129,7 @@ public final class OutputFiles {
 
   /** Tells the directory's present output from any that replaces it. Empty if there is none. */
   public static String identify(FileStore files, String directory) throws IOException {
-    Optional<Marker> marker = read(files, directory + "/" + SUCCESS).flatMap(Marker::parse);
+    Optional<Marker> marker = markerOf(files, directory);
     if (marker.isPresent()) {
       return "claim " + Long.toHexString(marker.get().claim);
     }
@@ -144,15 +144,17 @@ public final class OutputFiles {
   /** Which entries of the directory are a job's output. */
   static Predicate<FileStore.Entry> in(FileStore files, String directory) throws IOException {
     Set<String> listed =
-        read(files, directory + "/" + SUCCESS)
-            .flatMap(Marker::parse)
-            .map(marker -> Set.copyOf(marker.files))
-            .orElse(Set.of());
+        markerOf(files, directory).map(marker -> Set.copyOf(marker.files)).orElse(Set.of());
     return entry -> {
       Matcher checksum = CHECKSUM.matcher(entry.name());
       String name = checksum.matches() ? checksum.group(1) : entry.name();
       return !entry.directory() && (listed.contains(name) || STANDARD_NAME.matcher(name).matches());
     };
+  }
+
+  /** Empty unless the directory has a marker that a job wrote. */
+  static Optional<Marker> markerOf(FileStore files, String directory) throws IOException {
+    return read(files, directory + "/" + SUCCESS).flatMap(Marker::parse);
   }
 
   /** A text file's content, if there is such a file. */

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
+import tessera.core.input.TablePart;
 import tessera.protocol.Frames;
 
 /** Each worker does all that it can before the next starts, as if it were infinitely faster. */
@@ -69,6 +71,41 @@ class ScanStageTest {
     assertThat(read).hasSize(6400).doesNotHaveDuplicates();
     assertThat(scan.stage().tasks()).isEqualTo(64);
     assertThat(scan.splitsOf(1)).isEqualTo(IntStream.range(100, 200).boxed().toList());
+  }
+
+  @Test
+  void columnsOfATableAreSentOnceAndNotWithEachFile() throws IOException {
+    List<TablePart.Column> wide =
+        IntStream.range(0, 2000)
+            .mapToObj(
+                id ->
+                    new TablePart.Column(
+                        "signal" + id, false, "INT64", "", id, List.of(), Optional.empty()))
+            .toList();
+    var part = Optional.of(new TablePart("snapshot 1", wide, List.of()));
+    List<Split> files =
+        splits(200, _ -> List.of()).stream()
+            .map(
+                each ->
+                    new Split(
+                        each.location(),
+                        each.start(),
+                        each.end(),
+                        each.bytes(),
+                        "",
+                        List.of(),
+                        each.settings(),
+                        part))
+            .toList();
+
+    ScanStage scan = first(epoch(2), files);
+    Stage stage = scan.stage();
+
+    assertThat(scan.read().reports()).hasSize(200);
+    assertThat(
+            IntStream.range(0, stage.tasks()).map(task -> stage.arguments.apply(task).length).sum())
+        .isLessThan(100_000);
+    assertThat(steps.longestMessage).isLessThan(100_000);
   }
 
   @Test

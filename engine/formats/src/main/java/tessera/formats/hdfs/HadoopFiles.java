@@ -227,7 +227,7 @@ public final class HadoopFiles implements FileStore {
       @Override
       public void commit() throws IOException {
         file.commit();
-        run(location, HadoopFiles::requireSecondCopy);
+        run(location, HadoopFiles::requireCopies);
       }
 
       @Override
@@ -238,11 +238,12 @@ public final class HadoopFiles implements FileStore {
   }
 
   /** DataNodes report their copies a little after they have them. */
-  private static void requireSecondCopy(FileSystem files, Path path) throws IOException {
+  private static void requireCopies(FileSystem files, Path path) throws IOException {
     FileStatus status = files.getFileStatus(path);
     for (long pauseMillis = 2;
         status.getReplication() > 1
-            && SavedCopies.hasLoneBlock(files.getFileBlockLocations(path, 0, status.getLen()));
+            && SavedCopies.hasShortBlock(
+                files.getFileBlockLocations(path, 0, status.getLen()), status.getReplication());
         pauseMillis *= 2) {
       if (pauseMillis > LONGEST_PAUSE_MILLIS) {
         throw new IOException("it " + SavedCopies.TOO_FEW);

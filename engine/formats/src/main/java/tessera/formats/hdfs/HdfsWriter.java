@@ -42,9 +42,6 @@ final class HdfsWriter extends FileStore.Writer {
 
   private static final int MOST_SHORTFALLS = 5;
 
-  /** After so many, a third DataNode keeps failing, and two copies are all that can be had. */
-  private static final int MOST_SHORTFALLS_OF_A_THIRD = 2;
-
   private final HdfsConnection hdfs;
   private final String path;
   private final boolean irreplaceable;
@@ -145,8 +142,7 @@ final class HdfsWriter extends FileStore.Writer {
     if (!irreplaceable) {
       return hdfs.copies.awaitSpare(path, askedFor, patience);
     }
-    int granted = shortfalls < MOST_SHORTFALLS_OF_A_THIRD ? pipelineToWatch().nodes().size() : 0;
-    return hdfs.copies.awaitIrreplaceable(path, askedFor, granted, patience);
+    return hdfs.copies.awaitIrreplaceable(path, askedFor, hdfs.suspects::isSilent, patience);
   }
 
   private void startAgain() throws IOException {

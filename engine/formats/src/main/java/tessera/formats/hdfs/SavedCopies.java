@@ -2,9 +2,12 @@ package tessera.formats.hdfs;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.hadoop.fs.BlockLocation;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
@@ -20,7 +23,7 @@ import tessera.core.store.ReplicaSet;
  */
 final class SavedCopies {
   static final String TOO_FEW =
-      "would not survive the loss of one DataNode, since too few took it; start more, or set dfs.replication to 1 if there is only one";
+      "would not survive the loss of DataNodes, since too few took it; start more, or set dfs.replication to their number if there are under three";
 
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 500;
@@ -46,21 +49,22 @@ final class SavedCopies {
    */
   boolean awaitSpare(String path, int copiesAskedFor, Duration patience)
       throws IOException, InterruptedException {
-    return await(path, 2, () -> copiesAskedFor < 2 || hasOneDataNode(), patience);
+    return await(path, () -> true, () -> copiesAskedFor < 2 || hasOneDataNode(), patience);
   }
 
   /**
-   * The same, but stricter. The file must have three copies if it was given three DataNodes. And a
+   * The same, but stricter. The file must have three copies while three DataNodes answer. And a
    * NameNode that has just restarted may know only one DataNode of many, so one copy is enough only
    * if some setting asks for that.
    *
-   * @param granted how many DataNodes its last block was given; 0 if that is not known
+   * @param isSilent asked only about the DataNodes of a cluster that has left a block short
    */
-  boolean awaitIrreplaceable(String path, int copiesAskedFor, int granted, Duration patience)
+  boolean awaitIrreplaceable(
+      String path, int copiesAskedFor, Predicate<DatanodeInfo> isSilent, Duration patience)
       throws IOException, InterruptedException {
     return await(
         path,
-        Math.clamp(granted, 2, ReplicaSet.COPIES),
+        () -> copiesAskedFor < ReplicaSet.COPIES || !threeMayAnswer(isSilent),
         () ->
             copiesAskedFor < 2
                 || (!copiesAreStated && nameNode.getServerDefaults().getReplication() < 2),
@@ -68,19 +72,26 @@ final class SavedCopies {
   }
 
   private boolean await(
-      String path, int copies, CallableRaisingIOE<Boolean> oneIsEnough, Duration patience)
+      String path,
+      CallableRaisingIOE<Boolean> twoAreEnough,
+      CallableRaisingIOE<Boolean> oneIsEnough,
+      Duration patience)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
       LocatedBlocks blocks = nameNode.getBlockLocations(path, 0, Long.MAX_VALUE);
       ErasureCodingPolicy coding = blocks.getErasureCodingPolicy();
-      int spare = coding == null ? copies - 1 : 1;
-      if (blocks.getLocatedBlocks().stream().allMatch(block -> spare(block, coding) >= spare)) {
+      int spare =
+          blocks.getLocatedBlocks().stream()
+              .mapToInt(block -> spare(block, coding))
+              .min()
+              .orElse(Integer.MAX_VALUE);
+      if (spare > 1 || (spare == 1 && (coding != null || twoAreEnough.apply()))) {
         if (blocks.locatedBlockCount() > 0) {
           mayHaveOneDataNode = false;
         }
         return true;
-      } else if (coding == null && copies == 2 && oneIsEnough.apply()) {
+      } else if (coding == null && oneIsEnough.apply() && twoAreEnough.apply()) {
         return true;
       } else if (Patience.hasRunOut(startNanos, patience)) {
         return false;
@@ -91,12 +102,13 @@ final class SavedCopies {
 
   /**
    * Whether a file that another of Hadoop's connectors wrote, such as viewfs or WebHDFS, lies in
-   * HDFS with one copy of a block. Connectors to object stores make up their blocks, and name no
-   * kind of storage for them.
+   * HDFS with fewer copies of a block than it asks for, and than three. Connectors to object stores
+   * make up their blocks, and name no kind of storage for them.
    */
-  static boolean hasLoneBlock(BlockLocation[] blocks) throws IOException {
+  static boolean hasShortBlock(BlockLocation[] blocks, int copiesAskedFor) throws IOException {
     for (BlockLocation block : blocks) {
-      if (block.getStorageTypes().length > 0 && block.getNames().length < 2) {
+      if (block.getStorageTypes().length > 0
+          && block.getNames().length < Math.min(copiesAskedFor, ReplicaSet.COPIES)) {
         return true;
       }
     }
@@ -112,6 +124,20 @@ final class SavedCopies {
     long present = IntStream.range(0, parts.length).map(at -> parts[at]).distinct().count();
     long cells = Math.ceilDiv(block.getBlockSize(), coding.getCellSize());
     return (int) (present - Math.min(cells, coding.getNumDataUnits()));
+  }
+
+  /** The NameNode takes ten minutes to give a DataNode up. It may refuse to list them. */
+  private boolean threeMayAnswer(Predicate<DatanodeInfo> isSilent) throws IOException {
+    try {
+      return Stream.of(nameNode.getDatanodeReport(DatanodeReportType.LIVE))
+              .filter(DatanodeInfo::isInService)
+              .filter(isSilent.negate())
+              .limit(ReplicaSet.COPIES)
+              .count()
+          == ReplicaSet.COPIES;
+    } catch (RemoteException _) {
+      return true;
+    }
   }
 
   /** The report has the dead too, if the NameNode has heard of them since it started. */

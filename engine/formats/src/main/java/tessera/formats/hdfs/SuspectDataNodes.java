@@ -53,6 +53,12 @@ final class SuspectDataNodes {
         .collect(Collectors.toSet());
   }
 
+  /** Also probes it, so that a later call can tell. */
+  boolean isSilent(DatanodeInfo node) {
+    ask(Set.of(node));
+    return current().contains(node);
+  }
+
   /** Probes the DataNodes of a stalled transfer, unless they are being probed already. */
   void ask(Collection<DatanodeInfo> involved) {
     for (DatanodeInfo node : involved) {

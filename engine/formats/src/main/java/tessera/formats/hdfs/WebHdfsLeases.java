@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.permission.FsAction;
 import org.apache.hadoop.hdfs.web.URLConnectionFactory;
 import org.apache.hadoop.hdfs.web.WebHdfsFileSystem;
 import org.apache.hadoop.hdfs.web.resources.GetOpParam;
@@ -37,6 +38,16 @@ final class WebHdfsLeases {
    * request.
    */
   static Optional<Block> doubtAbout(WebHdfsFileSystem files, Path file) throws IOException {
+    try {
+      return ask(files, file);
+    } catch (IOException _) {
+      // Only the client's own requests wait for a NameNode, and move on to the active one.
+      files.access(file, FsAction.READ);
+      return ask(files, file);
+    }
+  }
+
+  private static Optional<Block> ask(WebHdfsFileSystem files, Path file) throws IOException {
     HttpURLConnection request = requestBlocks(files, file);
     int status = request.getResponseCode();
     boolean failed = status >= HttpURLConnection.HTTP_BAD_REQUEST;

@@ -176,12 +176,13 @@ public final class S3Files implements FileStore {
       for (S3Object object : page.contents()) {
         String name = object.key().substring(at.prefix().length());
         if (!name.isEmpty() && !name.endsWith("/")) {
-          entries.add(file(StoreUri.child(directory, name), object.size(), object.eTag()));
+          entries.add(
+              file(StoreUri.child(directory, S3Key.escape(name)), object.size(), object.eTag()));
         }
       }
       for (CommonPrefix child : page.commonPrefixes()) {
         String name = child.prefix().substring(at.prefix().length(), child.prefix().length() - 1);
-        entries.add(directory(StoreUri.child(directory, name.isEmpty() ? S3Key.EMPTY_NAME : name)));
+        entries.add(directory(StoreUri.child(directory, S3Key.escape(name))));
       }
     }
     Set<Entry> listed = new HashSet<>(entries);

@@ -39,9 +39,9 @@ record S3Key(String location, String bucket, String key) {
 
   /**
    * Stands in a location for the empty name between two slashes of a key, since slashes that a user
-   * doubles mean one. It is half a surrogate pair, which no key can hold.
+   * doubles mean one. It is a noncharacter, and a name of nothing but these gets one more.
    */
-  static final String EMPTY_NAME = "\udc2f";
+  private static final String EMPTY_NAME = "\ufdd0";
 
   interface Request<T> {
     T send(S3Client client) throws IOException;
@@ -63,7 +63,7 @@ record S3Key(String location, String bucket, String key) {
     }
     String key =
         Stream.of(address.path().split("/", -1))
-            .map(name -> name.equals(EMPTY_NAME) ? "" : name)
+            .map(name -> isEscaped(name) ? name.substring(1) : name)
             .collect(Collectors.joining("/"));
     return new S3Key(location, address.authority(), key);
   }
@@ -85,6 +85,15 @@ record S3Key(String location, String bucket, String key) {
   /** Keeps the doubled slashes of a path from meaning one. */
   static String escapeEmptyNames(String path) {
     return path.replaceAll("/(?=/)", "/" + EMPTY_NAME);
+  }
+
+  /** One name of a key, as it is written in a location. */
+  static String escape(String name) {
+    return name.isEmpty() || isEscaped(name) ? EMPTY_NAME + name : name;
+  }
+
+  private static boolean isEscaped(String name) {
+    return name.startsWith(EMPTY_NAME) && name.replace(EMPTY_NAME, "").isEmpty();
   }
 
   HeadObjectResponse head() throws IOException {

@@ -59,10 +59,27 @@ class SavedCopiesTest {
     FakeNameNode nameNode = new FakeNameNode(a, b, c);
     nameNode.reports.add(on(a, b));
     SavedCopies copies = new SavedCopies(nameNode.protocol(), false);
-    assertThat(copies.awaitIrreplaceable("/file", 3, 3, Duration.ZERO)).isFalse();
-    assertThat(copies.awaitIrreplaceable("/file", 3, 2, Duration.ZERO)).isTrue();
+    assertThat(copies.awaitIrreplaceable("/file", 3, _ -> false, Duration.ZERO)).isFalse();
+    assertThat(copies.awaitIrreplaceable("/file", 3, c::equals, Duration.ZERO)).isTrue();
     nameNode.reports.addFirst(on(a, b, c));
-    assertThat(copies.awaitIrreplaceable("/file", 3, 3, Duration.ZERO)).isTrue();
+    assertThat(copies.awaitIrreplaceable("/file", 3, _ -> false, Duration.ZERO)).isTrue();
+  }
+
+  @Test
+  void irreplaceableFileNeedsAThirdCopyWhileAThirdDataNodeAnswers() throws Exception {
+    FakeNameNode nameNode = new FakeNameNode(a, b, c, dataNode(4, "/rack"));
+    nameNode.reports.add(on(a, b));
+    SavedCopies copies = new SavedCopies(nameNode.protocol(), false);
+    assertThat(copies.awaitIrreplaceable("/file", 3, _ -> false, Duration.ZERO)).isFalse();
+    assertThat(copies.awaitIrreplaceable("/file", 3, c::equals, Duration.ZERO)).isFalse();
+  }
+
+  @Test
+  void twoCopiesAreTooFewBehindAnotherConnector() throws Exception {
+    String[] hosts = {"a", "b"};
+    BlockLocation[] blocks = {new BlockLocation(hosts, hosts, 0, 1)};
+    blocks[0].setStorageTypes(new StorageType[] {StorageType.DISK, StorageType.DISK});
+    assertThat(SavedCopies.hasShortBlock(blocks, 3)).isTrue();
   }
 
   @Test
@@ -71,19 +88,19 @@ class SavedCopiesTest {
     nameNode.reports.add(on(a));
     SavedCopies unstated = new SavedCopies(nameNode.protocol(), false);
     SavedCopies stated = new SavedCopies(nameNode.protocol(), true);
-    assertThat(unstated.awaitIrreplaceable("/file", 3, 1, Duration.ZERO)).isFalse();
-    assertThat(stated.awaitIrreplaceable("/file", 1, 1, Duration.ZERO)).isTrue();
+    assertThat(unstated.awaitIrreplaceable("/file", 3, _ -> false, Duration.ZERO)).isFalse();
+    assertThat(stated.awaitIrreplaceable("/file", 1, _ -> false, Duration.ZERO)).isTrue();
 
     nameNode.defaultCopies = 1;
-    assertThat(unstated.awaitIrreplaceable("/file", 3, 1, Duration.ZERO)).isTrue();
-    assertThat(stated.awaitIrreplaceable("/file", 3, 1, Duration.ZERO)).isFalse();
+    assertThat(unstated.awaitIrreplaceable("/file", 3, _ -> false, Duration.ZERO)).isTrue();
+    assertThat(stated.awaitIrreplaceable("/file", 3, _ -> false, Duration.ZERO)).isFalse();
   }
 
   @Test
   void blockThatAConnectorMadeUpIsNotTakenForALoneOne() throws Exception {
     String[] localhost = {"localhost"};
     BlockLocation[] madeUp = {new BlockLocation(localhost, localhost, 0, 1)};
-    assertThat(SavedCopies.hasLoneBlock(madeUp)).isFalse();
+    assertThat(SavedCopies.hasShortBlock(madeUp, 3)).isFalse();
   }
 
   @Test

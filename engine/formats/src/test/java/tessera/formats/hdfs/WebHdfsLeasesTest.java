@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.web.WebHdfsFileSystem;
@@ -31,7 +32,17 @@ class WebHdfsLeasesTest {
     assertThatThrownBy(() -> doubt(503, "{}")).isInstanceOf(IOException.class);
   }
 
+  @Test
+  void requestThatFailsIsRepeated() throws IOException {
+    assertThat(doubt(1, 200, "{\"isUnderConstruction\":false}")).isEmpty();
+  }
+
   private static Optional<Block> doubt(int status, String answer) throws IOException {
+    return doubt(0, status, answer);
+  }
+
+  private static Optional<Block> doubt(int failures, int status, String answer) throws IOException {
+    AtomicInteger requests = new AtomicInteger();
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
@@ -39,7 +50,9 @@ class WebHdfsLeasesTest {
         exchange -> {
           try (exchange) {
             boolean known = exchange.getRequestURI().getQuery().contains("op=GET_BLOCK_LOCATIONS");
-            exchange.sendResponseHeaders(known ? status : 500, 0);
+            boolean isCheck = exchange.getRequestURI().getQuery().contains("op=CHECKACCESS");
+            exchange.sendResponseHeaders(
+                isCheck ? 200 : known && requests.incrementAndGet() > failures ? status : 500, 0);
             exchange.getResponseBody().write(answer.getBytes(UTF_8));
           }
         });

@@ -57,6 +57,7 @@ final class FakeS3 {
   private final Map<String, byte[]> parts = new ConcurrentSkipListMap<>();
 
   volatile boolean honoursConditions = true;
+  volatile boolean honoursExpiry = true;
   volatile Fault fault = (_, _) -> false;
 
   private FakeS3() {
@@ -98,7 +99,7 @@ final class FakeS3 {
     } else if (operation == Operation.GET && query.containsKey("uploads")) {
       answer(request, 200, "<Result><IsTruncated>false</IsTruncated></Result>");
       return;
-    } else if (hasExpired(query)) {
+    } else if (honoursExpiry && hasExpired(query)) {
       answer(request, 403, "<Error><Code>AccessDenied</Code></Error>");
       return;
     }

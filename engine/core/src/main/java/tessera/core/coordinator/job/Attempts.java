@@ -150,7 +150,11 @@ final class Attempts {
 
   Setback driverExited(Epoch epoch, ProcessExit exit) {
     String place = epoch.driverPlace();
-    String cause = exit.describe(place, "the driver");
+    String cause =
+        exit.describe(place, "the driver")
+            + (exit.cause() == Cause.FULL_HEAP
+                ? "; TESSERA_DRIVER_HEAP on the controllers sets its size"
+                : "");
     Attempt.End end =
         epoch.hasDriverStarted()
             ? exits(epoch, Map.of(Attempt.DRIVER, exit.cause()), Map.of(), Optional.empty())
