@@ -2,6 +2,7 @@ package tessera.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +134,16 @@ class OutputDirectoryTest {
     }
     publish(output, "part-00001");
     assertThat(directory.toFile().list()).containsOnly("part-00001", "_SUCCESS");
+  }
+
+  @Test
+  @Tag("known-bug")
+  void aLaterFileIsKeptBesideAnotherClaimsUnfinishedCommit() throws IOException {
+    prepare(claim(true), "part-00000");
+    OutputDirectory output = claim(true);
+    put("part-00005");
+    publish(output, "part-00000");
+    assertThrows(AssertionError.class, () -> assertThat(directory.resolve("part-00005")).exists());
   }
 
   @Test
