@@ -1,6 +1,6 @@
 # What `--attach` may call a success
 
-Date: 2027-01-08. Status: in use.
+Date: 2027-01-08. Status: in use. The tables that a job reads [are now checked too](reads-and-writes.md).
 
 ## The problem
 

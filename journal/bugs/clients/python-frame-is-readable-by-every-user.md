@@ -1,0 +1,15 @@
+# A staged frame was readable by every user
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent check of 356f5e24.
+
+**How it showed.** It lay in the temporary directory with the mode 644. It was also removed after `OutcomeUnknown`, though its job might run, and `attach` refused frames.
+
+**Cause.** pyarrow made the file under the umask, with a random name.
+
+**Fix.** There its mode is 600. A directory that the user names keeps the umask, since the cluster may run as someone else. The name is a hash of the job and the content, and the file stays after an unknown outcome.
+
+**Test.** `test_a_job_on_a_frame_can_be_attached_to_and_its_file_is_private`, seen to fail without the fix.
+
+**Cost.** The compressed frame is held in memory once. A cluster of another user needs `staging`.

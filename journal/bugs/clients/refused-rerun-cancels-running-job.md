@@ -1,0 +1,15 @@
+# A refused `--rerun` cancelled the running job
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent check of 356f5e24.
+
+**How it showed.** The call raised `BadRequest`, which means that nothing changed, but the job was cancelled.
+
+**Cause.** The client cancelled before the new job was checked.
+
+**Fix.** The leader cancels, after a dry run of the new job's admission. Its output and stores can be checked only afterwards, and a refusal then is an unknown outcome that says what happened.
+
+**Test.** `RetriesTest.runningJobIsCancelledOnlyForOneThatPassesItsChecks`, not run without the fix.
+
+**Cost.** Such a job is admitted twice.
