@@ -289,7 +289,10 @@ class OutputOwnershipTest {
   void aStoreThatIsDownAtSubmissionIsNoBadInput() {
     Runnable repair = world.shared().health().takeDown();
     Submission refused = submit("refused", 3);
-    assertThat(awaitStop(refused)).isEqualTo(JobState.FAILED);
+    world.eventQueue().runFor(150 * SECOND);
+    assertThat(refused.state()).isEqualTo(JobState.WAITING);
+    world.eventQueue().runFor(15 * SECOND);
+    assertThat(refused.state()).isEqualTo(JobState.FAILED);
     assertThat(refused.failure().orElseThrow().kind()).isEqualTo(Failure.Kind.ERROR);
 
     world.eventQueue().after(SECOND, repair);

@@ -1,5 +1,6 @@
 package tessera.core.driver;
 
+import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -52,6 +53,7 @@ public record Admission(Environment environment) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
   private static final int ATTEMPTS = 3;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration OUTAGE = Ticks.LENGTH.multipliedBy(Patience.OF_NEW_JOB.outageTicks());
 
   /**
    * Checks a job and makes its directories. Throws {@link BadInputException} if the job is at
@@ -61,13 +63,17 @@ public record Admission(Environment environment) {
     Claims.Known known =
         new Claims.Known(request.claims().running(), new ArrayList<>(request.claims().stopped()));
     Claims claims = new Claims(environment.files(), known, leader.scope::sleep);
+    long startNanos = environment.scheduler().nowNanos();
     for (int attempt = 1; ; attempt++) {
       try {
         return request.resumed().isPresent()
             ? new DriverMessage.Admitted(readmit(request, claims, leader))
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
-        if (isWrongLocation(e) || attempt == ATTEMPTS) {
+        // The command that restores a job decides by itself when to give up.
+        if (isOutage(e) && request.restored().isEmpty() && environment.scheduler().nowNanos() - startNanos < OUTAGE.toNanos()) {
+          leader.note("waiting for storage: " + e.getMessage());
+        } else if (isWrongLocation(e) || attempt >= ATTEMPTS) {
           throw unusable("input, output or checkpoints", e);
         }
         leader.scope.sleep(RETRY_DELAY);
@@ -220,6 +226,12 @@ public record Admission(Environment environment) {
     return isWrongLocation(cause)
         ? new BadInputException(message)
         : new Fault.Outage().tag(new Failure.Expected(message));
+  }
+
+  /** A local file system answers at once, if only that it is full or read-only. */
+  private static boolean isOutage(Exception thrown) {
+    Throwable cause = thrown instanceof UncheckedIOException ? thrown.getCause() : thrown;
+    return Fault.of(thrown) instanceof Fault.Outage && !(cause instanceof FileSystemException);
   }
 
   /** Whether the store has answered that a location cannot be used, and has not merely failed. */
