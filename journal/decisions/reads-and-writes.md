@@ -16,7 +16,7 @@ Date: 2027-01-09. Status: in use.
 | Check only retries, and only at the commit | A retry would compute for hours before it is refused |
 | **Record the declarations, and check a retry both at `resume` and at its commit** | Chosen. `JobResults` has the one rule |
 
-"Newer" used to mean written after the job was submitted. Then two failed nights could not be resumed in their order, since Monday's resumed result was written after Tuesday was submitted. Each version now records its job's stamp.
+"Newer" used to mean written after the job was submitted. Then two failed nights could not be resumed in their order, since Monday's resumed result was written after Tuesday was submitted. Each version now records its job's stamp. A failed job that `--attach` starts afresh with other settings keeps its first stamp, and counts as a retry.
 Restored versions and those of earlier formats go by when they were written, which errs towards a refusal. Jobs of earlier formats keep the guess, but their check at the commit is exact.
 
 A job depends only on the columns that it copied from another graph. With all pinned columns, a graph of hosts would be outdated by each later PageRank of the pages.

@@ -22,7 +22,8 @@ def table_of(stream: bytes) -> Any:
 
 def table_of_parquet(file: bytes, info: dict) -> Any:
     reader = require("pyarrow.parquet").ParquetFile(require("pyarrow").BufferReader(file))
-    return reader.read(use_threads=False).rename_columns(info["column_names"])
+    # Without the file's "not null", so that the schema does not depend on the table's size.
+    return require("pyarrow").Table.from_arrays(reader.read(use_threads=False).columns, info["column_names"])
 
 
 def join(tables: list, info: dict) -> Any:

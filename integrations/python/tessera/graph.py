@@ -9,7 +9,7 @@ import re
 import secrets
 import time
 import warnings
-from typing import TYPE_CHECKING, Any, Iterable, Iterator, List, Mapping, Sequence, Union
+from typing import TYPE_CHECKING, AbstractSet, Any, Iterable, Iterator, List, Mapping, Sequence, Union, ValuesView
 
 from . import _arrow, _staging, errors
 from ._transport import Transport, path_of
@@ -261,7 +261,7 @@ def _named(given: Any) -> list[str]:
 
 def _as_input(ids: Any) -> Any:
     """Makes columns of a list of ids, or of their weights. A path or a frame stays as it is."""
-    if isinstance(ids, (list, tuple, set, frozenset, range)):
+    if isinstance(ids, (list, tuple, AbstractSet, ValuesView, range)):
         return {"id": _id_column(list(ids))}
     if isinstance(ids, dict) and not any(isinstance(each, Iterable) for each in ids.values()):
         return {"id": _id_column(list(ids)), "weight": list(map(float, ids.values()))}

@@ -145,6 +145,9 @@ class FrameTest(OnCluster):
         graph.pagerank(seeds={"set": [2, 10], "id": [2, 10]}, into=["two", "ten"], iterations=0)
         self.assertEqual(graph.top("two", 1, columns=["ten"]), [(2, 1, 0)])
 
+    def test_the_keys_of_a_dict_are_ids(self):
+        self.assertEqual(tessera.graph._as_input({2: "a"}.keys())["id"].to_pylist(), [2])
+
     def test_the_night_equals_a_plain_computation(self):
         import pandas
 

@@ -125,4 +125,5 @@ class ArrowTest(OnCluster):
             table = self.publish("wordcount", "long-words", text + last)
             frame = table.to_pandas()
             self.assertEqual(bool(table.info()["parquet_segments"]), not more)
+            self.assertTrue(all(field.nullable for field in table.to_arrow().schema))
             self.assertTrue(sorted(zip(frame["word"], frame["count"])) == sorted({**counts, **more}.items()))

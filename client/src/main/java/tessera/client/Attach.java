@@ -89,7 +89,7 @@ final class Attach {
       // It may have failed for its settings, such as too little memory, and a resume keeps those.
       return submit(
           wanted.withArguments(job.arguments()),
-          Unless.NAME_IS_KEPT,
+          rerun ? Unless.NAME_IS_KEPT : Unless.IT_IS_OVERTAKEN,
           Optional.of(job.submission()));
     }
     client.resume(job.name(), job.submission(), /* fromStore= */ false, rerun);

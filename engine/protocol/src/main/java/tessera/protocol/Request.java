@@ -30,7 +30,12 @@ public sealed interface Request {
       /**
        * The same job has stopped, and has been forgotten. Answered by {@link Reply.ResultChecked}.
        */
-      IT_HAS_RUN
+      IT_HAS_RUN,
+      /**
+       * As {@link #NAME_IS_KEPT}, but the job starts the failed one of its name afresh, and like a
+       * resumed job replaces nothing that is newer than that.
+       */
+      IT_IS_OVERTAKEN
     }
 
     public Submit(JobSpec spec, Unless unless) {

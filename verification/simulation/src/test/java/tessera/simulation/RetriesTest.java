@@ -210,6 +210,18 @@ class RetriesTest {
   }
 
   @Test
+  void failedJobThatIsStartedAfreshLeavesALaterJobsColumnAlone() {
+    Submission monday = failAndMend("two --graph web --into spam");
+    graphs.run(LOAD + "tuesday");
+
+    graphs.ask(
+        new Request.Submit(again(monday.spec(), 100), Request.Submit.Unless.IT_IS_OVERTAKEN));
+    graphs.runFor(10);
+
+    assertThat(graphs.export("spam2")).isEqualTo(Map.of("1", "9.0", "2", "9.0"));
+  }
+
+  @Test
   void jobThatIsResumedToReplaceLaterResultsDoesSo() {
     Submission monday = failAndMend("two --graph web --into spam");
     graphs.run(LOAD + "tuesday");

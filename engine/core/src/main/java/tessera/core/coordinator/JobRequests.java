@@ -47,13 +47,13 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     List<Long> named = submissionsNamed(spec.name());
     Optional<Reply> instead =
         switch (request.unless()) {
-          case NAME_IS_KEPT -> Optional.empty();
+          case NAME_IS_KEPT, IT_IS_OVERTAKEN -> Optional.empty();
           case NAME_IS_USED ->
               named.stream().anyMatch(other -> other != spec.submission())
                   ? Optional.of(new Reply.NameTaken())
                   : Optional.empty();
           case IT_HAS_RUN ->
-              named.contains(spec.submission())
+              named.contains(spec.submission()) || submissions.wasRecorded(spec)
                   ? Optional.empty()
                   : submissions.forgottenResults.check(spec);
         };
@@ -65,7 +65,11 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     if (instead.isPresent()) {
       client.accept(instead.get());
     } else if (replaced.isEmpty()) {
-      submissions.submit(spec, Optional.empty(), client);
+      Optional<JobMetadata> restarted =
+          jobs.named(spec.name())
+              .map(JobRun::metadata)
+              .filter(_ -> request.unless() == Request.Submit.Unless.IT_IS_OVERTAKEN);
+      submissions.submit(spec, Optional.empty(), restarted, client);
     } else if (isCommitting(replaced.get())) {
       client.accept(new Reply.Busy());
     } else {

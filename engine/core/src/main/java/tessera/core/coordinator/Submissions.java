@@ -204,8 +204,12 @@ final class Submissions {
 
   /** A job that is recorded already is not refused, but its client can still supply a lost jar. */
   Optional<Reply> checkJar(JobSpec spec) {
-    boolean recorded = wasRecorded(new Erased(spec.name(), spec.submission()));
+    boolean recorded = wasRecorded(spec);
     return jars.check(spec).filter(reply -> !recorded || reply instanceof Reply.JarMissing);
+  }
+
+  boolean wasRecorded(JobSpec spec) {
+    return wasRecorded(new Erased(spec.name(), spec.submission()));
   }
 
   private boolean wasRecorded(Erased job) {
@@ -238,6 +242,15 @@ final class Submissions {
   }
 
   void submit(JobSpec spec, Optional<Restored> restored, Consumer<Reply> client) {
+    submit(spec, restored, Optional.empty(), client);
+  }
+
+  /** {@code restarted} is the failed job that this one starts afresh. */
+  void submit(
+      JobSpec spec,
+      Optional<Restored> restored,
+      Optional<JobMetadata> restarted,
+      Consumer<Reply> client) {
     if (term.storedBytes() > TRIM_EVENTS_BYTES) {
       jobs.all().stream()
           .filter(job -> job.hasStopped() && !isReserved(job.name()))
@@ -269,7 +282,7 @@ final class Submissions {
     } else {
       Consumer<Reply> latest = await(new Submitter(spec, formerJar, client));
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
-          (job, changes) -> recordNew(job, changes, restored, latest);
+          (job, changes) -> recordNew(job, changes, restored, restarted, latest);
       admit(
           spec,
           restored.isPresent(),
@@ -520,6 +533,7 @@ final class Submissions {
       DriverMessage.Admitted admitted,
       Term.Changes changes,
       Optional<Restored> restored,
+      Optional<JobMetadata> restarted,
       Consumer<Reply> client) {
     long id = restored.map(Restored::id).orElseGet(() -> store.create().id());
     JobMetadata metadata = new JobMetadata(term, environment.scheduler(), id);
@@ -527,7 +541,8 @@ final class Submissions {
     metadata.submitted.set(submitted, changes);
     admitted.context().ifPresent(context -> metadata.context.set(context, changes));
     metadata.schemas.set(admitted.schemas(), changes);
-    metadata.setWrites(admitted.writes(), changes);
+    metadata.setWrites(
+        restarted.map(admitted.writes()::restarting).orElse(admitted.writes()), changes);
     restored.ifPresent(saved -> saved.state.accept(metadata, changes));
     pinTables(admitted.tables(), metadata, changes);
     admitted.kept().forEach(need -> catalog.keptInputs.pin(need, metadata, changes));

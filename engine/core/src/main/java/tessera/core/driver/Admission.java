@@ -1,9 +1,9 @@
 package tessera.core.driver;
 
-import java.nio.file.FileSystemException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -53,7 +53,8 @@ public record Admission(Environment environment) {
   private static final long MIN_MEMORY_BYTES = 32 << 20;
   private static final int ATTEMPTS = 3;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
-  private static final Duration OUTAGE = Ticks.LENGTH.multipliedBy(Patience.OF_NEW_JOB.outageTicks());
+  private static final Duration OUTAGE =
+      Ticks.LENGTH.multipliedBy(Patience.OF_NEW_JOB.outageTicks());
 
   /**
    * Checks a job and makes its directories. Throws {@link BadInputException} if the job is at
@@ -71,7 +72,9 @@ public record Admission(Environment environment) {
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         // The command that restores a job decides by itself when to give up.
-        if (isOutage(e) && request.restored().isEmpty() && environment.scheduler().nowNanos() - startNanos < OUTAGE.toNanos()) {
+        if (isOutage(e)
+            && request.restored().isEmpty()
+            && environment.scheduler().nowNanos() - startNanos < OUTAGE.toNanos()) {
           leader.note("waiting for storage: " + e.getMessage());
         } else if (isWrongLocation(e) || attempt >= ATTEMPTS) {
           throw unusable("input, output or checkpoints", e);
@@ -178,8 +181,7 @@ public record Admission(Environment environment) {
     return new Writes(
         job.published().map(Declarations.Published::name),
         kept.target().or(kept::source).orElse(""),
-        pieces,
-        /* yields= */ false);
+        pieces);
   }
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {

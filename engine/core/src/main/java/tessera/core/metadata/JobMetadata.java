@@ -271,6 +271,11 @@ public final class JobMetadata {
                     spec(), Optional.of(used.get().orElse(Pins.NONE)).filter(_ -> hasResult())));
   }
 
+  /** The stamp by which its results are older or newer than those of other jobs. */
+  public long firstSubmitted() {
+    return writes.get().flatMap(Writes::restartOf).orElse(id);
+  }
+
   public void setWrites(Writes next, Term.Changes changes) {
     writes.set(next, changes);
   }

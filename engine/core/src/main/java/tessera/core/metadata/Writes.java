@@ -14,16 +14,30 @@ import tessera.protocol.KeptInfo;
  * @param kept the kept input that it saves pieces of, or empty
  * @param pieces their names: as declared at first, and exact once the job has written them
  * @param yields whether it is a retry, which must not replace what a later job has saved
+ * @param restartOf the id of the first of the failed jobs that it starts afresh
  */
-public record Writes(Optional<String> table, String kept, List<String> pieces, boolean yields) {
-  public static final Writes NONE = new Writes(Optional.empty(), "", List.of(), false);
+public record Writes(
+    Optional<String> table,
+    String kept,
+    List<String> pieces,
+    boolean yields,
+    Optional<Long> restartOf) {
+  public static final Writes NONE = new Writes(Optional.empty(), "", List.of());
+
+  public Writes(Optional<String> table, String kept, List<String> pieces) {
+    this(table, kept, pieces, false, Optional.empty());
+  }
 
   public Writes withPieces(String input, List<String> names) {
-    return new Writes(table, input, names, yields);
+    return new Writes(table, input, names, yields, restartOf);
   }
 
   public Writes yielding(boolean toLaterJobs) {
-    return new Writes(table, kept, pieces, toLaterJobs);
+    return new Writes(table, kept, pieces, toLaterJobs, restartOf);
+  }
+
+  public Writes restarting(JobMetadata failed) {
+    return new Writes(table, kept, pieces, true, Optional.of(failed.firstSubmitted()));
   }
 
   /**
@@ -39,7 +53,7 @@ public record Writes(Optional<String> table, String kept, List<String> pieces, b
             .flatMap(all -> List.of(all.split(",", -1)).stream())
             .filter(piece -> used.map(pins -> pins.piecesOf(kept).containsKey(piece)).orElse(true))
             .toList();
-    return new Writes(valueIn(job, "--publish"), kept, pieces, false);
+    return new Writes(valueIn(job, "--publish"), kept, pieces);
   }
 
   private static Optional<String> valueIn(JobSpec job, String option) {

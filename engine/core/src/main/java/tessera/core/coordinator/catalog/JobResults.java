@@ -189,14 +189,14 @@ public final class JobResults {
         .filter(
             number -> {
               TableVersion version = catalog.intendedVersion(number);
-              return version.submitted() >= job.id
+              return version.submitted() >= job.firstSubmitted()
                   && version.info().job().equals(job.spec().name());
             })
         .findFirst();
   }
 
   private boolean isNewer(long number, JobMetadata job) {
-    return catalog.intendedVersion(number).submitted() > job.id;
+    return catalog.intendedVersion(number).submitted() > job.firstSubmitted();
   }
 
   private boolean isUnreadable(long number) {

@@ -30,7 +30,7 @@ final class TableVersion implements Dataset.Owner {
   /** Those of a kept input, by name. A version that has any has no rows. */
   record Pieces(Map<String, StoredPiece> byName) {}
 
-  /** The id of the job that saved it. */
+  /** The {@link JobMetadata#firstSubmitted} of the job that saved it. */
   private record Author(long job) {}
 
   /** When it was last among the kept versions, and when a client last read it. */
@@ -72,7 +72,7 @@ final class TableVersion implements Dataset.Owner {
   }
 
   void recordAuthor(JobMetadata job, Term.Changes changes) {
-    author.set(new Author(job.id), changes);
+    author.set(new Author(job.firstSubmitted()), changes);
   }
 
   /**
