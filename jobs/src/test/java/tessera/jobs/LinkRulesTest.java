@@ -178,6 +178,13 @@ class LinkRulesTest {
   }
 
   @Test
+  void internalWeightDoesNotJudgeAColumnThatItIgnores() {
+    tester.file("links", "http://a/ http://b/ -1\n");
+
+    assertThat(rank("--input=links --internal-weight=0.5").byKey()).hasSize(2);
+  }
+
+  @Test
   void aLatestRecordMayLeaveOutItsWeight() {
     tester.file("log", "src dst day weight\n1 2 5 3\n1 3 6\n").file("clean", "1 3\n");
 

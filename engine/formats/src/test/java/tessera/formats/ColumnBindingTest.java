@@ -162,7 +162,10 @@ class ColumnBindingTest {
 
   @Test
   void directoriesOfOneColumnMayLookLikeDifferentTypes() throws IOException {
-    json("shard=10/0", "{'src':'a','dst':'b'}\n");
+    TableWriter.write(
+        directory.resolve("shard=10/0.parquet"),
+        List.of(STRING.named("src"), STRING.named("dst")),
+        List.of(Map.of("src", "a", "dst", "b")));
     json("shard=1f/0", "{'src':'c','dst':'d'}\n");
 
     assertThat(graph("--where=shard = '1f'")).containsExactly("c", "c>d", "d");

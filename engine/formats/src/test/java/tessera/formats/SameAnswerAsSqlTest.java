@@ -32,7 +32,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.formats.TableWriter.Column;
-import tessera.formats.TableWriter.Type;
 
 /**
  * The same rows, in any format, order of columns and division into files, give the graph that H2
@@ -132,7 +131,7 @@ class SameAnswerAsSqlTest {
     return row;
   }
 
-  private Object value(Type type) {
+  private Object value(TableWriter.Type type) {
     return switch (type) {
       case LONG ->
           pick(List.of(-20L, -3L, 0L, 9L, 10L, 100L, 9007199254740992L, 9007199254740993L));
@@ -155,7 +154,7 @@ class SameAnswerAsSqlTest {
   /** In a pattern, 1 and 2 are columns of one type, 3 and 4 are constants, and 5 compares. */
   private String test(String prefix, List<Column> columns) {
     Column column = pick(columns);
-    Type type = column.type();
+    TableWriter.Type type = column.type();
     Column other = pick(columns.stream().filter(each -> each.type() == type).toList());
     List<String> patterns =
         new ArrayList<>(
@@ -184,7 +183,7 @@ class SameAnswerAsSqlTest {
             pick(List.of("=", "<>", "<", "<=", ">", ">=")));
   }
 
-  private String constant(Type type) {
+  private String constant(TableWriter.Type type) {
     return switch (value(type)) {
       case String text -> "'" + text + "'";
       case Instant time ->
@@ -266,7 +265,7 @@ class SameAnswerAsSqlTest {
   private static void createTable(
       Connection sql, String name, List<Column> columns, List<? extends Map<?, ?>> rows)
       throws SQLException {
-    Map<Type, String> types =
+    Map<TableWriter.Type, String> types =
         Map.of(LONG, "BIGINT", FLOAT, "REAL", STRING, "VARCHAR", TIME, "TIMESTAMP");
     List<String> declared =
         columns.stream()

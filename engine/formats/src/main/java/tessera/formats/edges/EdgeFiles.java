@@ -42,10 +42,11 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
       }
     }
     if (!files.isEmpty()) {
+      int generated = splits.size();
       splits.addAll(
-          withListOfLinks(
-              records.split(
-                  input.withLocations(files), query(Optional.empty()), targetBytes, mayBeEmpty)));
+          records.split(
+              input.withLocations(files), query(Optional.empty()), targetBytes, mayBeEmpty));
+      nameListOfLinks(splits.subList(generated, splits.size()), input);
     }
     return splits;
   }
@@ -64,24 +65,20 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
    * Settles for the whole input which list holds the targets, if a rule reads a column that may lie
    * within it. The rule then means the same in a file of JSON that does not show the list.
    */
-  private List<Split> withListOfLinks(List<Split> splits) throws IOException {
-    if (splits.isEmpty()) {
-      return splits;
-    }
-    Split first = splits.getFirst();
-    String target = first.settings().columns().stream().skip(1).findFirst().orElse("");
+  private void nameListOfLinks(List<Split> splits, FileInput input) throws IOException {
+    String target = input.columns().stream().skip(1).findFirst().orElse("");
     int dot = target.indexOf('.');
     if (dot < 0
         || records.files().rules().isEarlier()
         || options.filterColumns().stream()
             .noneMatch(column -> Schema.isWithin(column, target.substring(0, dot)))
         || splits.stream().allMatch(split -> split.location().endsWith(".parquet"))) {
-      return splits;
+      return;
     }
     String list =
-        TableCheck.listOf(records, splits, target, sampleOf(first))
+        TableCheck.listOf(records, splits, target, sampleOf(splits.getFirst()))
             .orElse(target.substring(0, target.lastIndexOf('.')));
-    return splits.stream().map(split -> split.withList(list)).toList();
+    splits.replaceAll(split -> split.withList(list));
   }
 
   private RecordSink sampleOf(Split split) {
@@ -103,14 +100,18 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
     }
     return isGenerated(split)
         ? new GeneratedEdges(split.location()).read(split, columns, sink)
-        : read(split, new EdgeRecords.NumericIds(split, asRead(columns), options, hindsight, sink));
+        : read(
+            split,
+            new EdgeRecords.NumericIds(split, options.asRead(columns), options, hindsight, sink));
   }
 
   @Override
   public ReadSummary readText(Split split, Columns columns, TextSink sink) throws IOException {
     return isGenerated(split)
         ? new GeneratedEdges(split.location()).readText(split, columns, options.group(sink))
-        : read(split, new EdgeRecords.TextIds(split, asRead(columns), options, hindsight, sink));
+        : read(
+            split,
+            new EdgeRecords.TextIds(split, options.asRead(columns), options, hindsight, sink));
   }
 
   private boolean isGenerated(Split split) {
@@ -123,12 +124,6 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
       throw FormatOption.REDIRECTS.refusal(split.location(), InputKind.GENERATED);
     }
     return recipe;
-  }
-
-  private Columns asRead(Columns columns) {
-    return columns == Columns.WEIGHTED_LINKS && options.links().shaping().unitWeights()
-        ? Columns.LINKS
-        : columns;
   }
 
   private ReadSummary read(Split split, EdgeRecords edges) throws IOException {

@@ -160,6 +160,13 @@ public record EdgeOptions(
     };
   }
 
+  /** Weights are not read if each link starts with the weight 1. */
+  EdgeReader.Columns asRead(EdgeReader.Columns columns) {
+    return columns == EdgeReader.Columns.WEIGHTED_LINKS && links.shaping().unitWeights()
+        ? EdgeReader.Columns.LINKS
+        : columns;
+  }
+
   /** The columns that the filters and rules read, each once. */
   List<String> filterColumns() {
     return Stream.concat(

@@ -123,8 +123,10 @@ public record EdgeSurvey(
       EdgeOptions asWritten = options.ungrouped();
       EdgeRecords sink =
           textIds
-              ? new EdgeRecords.TextIds(split, columns, asWritten, Hindsight.NONE, this::take)
-              : new EdgeRecords.NumericIds(split, columns, asWritten, Hindsight.NONE, numbers());
+              ? new EdgeRecords.TextIds(
+                  split, options.asRead(columns), asWritten, Hindsight.NONE, this::take)
+              : new EdgeRecords.NumericIds(
+                  split, options.asRead(columns), asWritten, Hindsight.NONE, numbers());
       sink.chosen =
           chosen -> {
             choice = chosen;

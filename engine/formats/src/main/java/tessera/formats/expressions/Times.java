@@ -33,7 +33,7 @@ public final class Times {
   private static final Pattern OUT_OF_ORDER =
       Pattern.compile(
           "(?i)^\\s*\\d\\d?([-/])\\d\\d?\\1\\d\\d|^\\s*\\d\\d?\\.\\d\\d?\\.(19|20)\\d\\d\\b|\\d ?[ap]m\\b"
-              + "|\\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*[-/., ]+\\d");
+              + "|\\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[-/., ]+\\d");
   private static final Pattern ZONE = Pattern.compile("(?<=:\\d\\d)[.,\\d]* ?([-+A-Z].*)");
 
   private Times() {}
