@@ -2,6 +2,7 @@ package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -122,6 +124,20 @@ class CostOfFaultsTest {
     assertThat(numbers(job, "recovery", "lost_seconds").getFirst())
         .isGreaterThan(3)
         .isCloseTo(numbers(job, "recovery", "at").getFirst() - ends.get(9), within(0.01));
+  }
+
+  @Test
+  @Tag("known-bug")
+  void timeWithoutALeaderCountsAsLost() {
+    Submission job = run(10);
+    awaitRound(job, 11);
+    cluster.controllers().getFirst().kill();
+    world.eventQueue().runFor(20 * SECOND);
+    cluster.start(cluster.controllers().getFirst());
+
+    await(() -> job.state() == JobState.DONE);
+    double lost = numbers(job, "recovery", "lost_seconds").getFirst();
+    assertThrows(AssertionError.class, () -> assertThat(lost).isGreaterThan(20));
   }
 
   @Test

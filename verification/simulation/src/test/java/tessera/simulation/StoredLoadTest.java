@@ -2,6 +2,7 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
@@ -12,6 +13,8 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,6 +140,28 @@ class StoredLoadTest {
         .filteredOn(event -> event.kind().equals("moved"))
         .first()
         .matches(event -> Double.parseDouble(event.get("seconds").orElseThrow()) < 5);
+  }
+
+  @Test
+  @Tag("known-bug")
+  void loadThatIsDoneAgainCountsAsLost() {
+    double usual = number(run("text", (_, _) -> {}), "loaded", "at");
+    long late = (long) (0.8 * usual * SECOND);
+
+    SingleJobRun.Ending ending =
+        run(
+            "text",
+            (cluster, _) ->
+                cluster.world().eventQueue().after(late, cluster.workers().getLast()::kill));
+
+    double delay = number(ending, "loaded", "at") - usual;
+    double lost = number(ending, "recovery", "lost_seconds");
+    assertThrows(AssertionError.class, () -> assertThat(lost).isGreaterThan(0.9 * delay));
+  }
+
+  private static double number(SingleJobRun.Ending ending, String kind, String field) {
+    var event = ending.events().stream().filter(each -> each.kind().equals(kind)).findFirst();
+    return Double.parseDouble(event.flatMap(each -> each.get(field)).orElseThrow());
   }
 
   private static SingleJobRun.Ending run(String ids, BiConsumer<Cluster, Submission> prepare) {
