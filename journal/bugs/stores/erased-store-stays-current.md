@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **The cause.** Workers take a missing directory for a missing mount, and a failed look changed nothing.
 
-**The fix.** A copy that cannot be seen is `unknown`. The leader makes the directory again if the store is on the volume that was recorded for it. Copies that release 0.2.0 began have no such record, so there `status` asks for the directory to be made.
+**The fix.** A copy that cannot be seen is `unknown`. The leader makes the directory again if the store is on the volume that was recorded for it. Tables and graphs of release 0.2.0 have no such record, so there `status` asks for the directory to be made.
 
 **The test.** `StoreTest.tableThatTheStoreHasLostIsCopiedAgain` and `storeThatCannotBeSeenIsNotCalledCurrent`, which failed without the fix.
 

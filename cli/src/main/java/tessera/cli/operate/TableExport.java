@@ -47,6 +47,7 @@ final class TableExport {
   void write(PublishedTable table) throws IOException {
     // A missing table is refused before the directory is made.
     String owner = "export-of-" + ProtocolClient.infoOf(table.snapshot()).name();
+    Volumes.NONE.requireMounted(output.location(), files.mounts());
     Claims.Known none = new Claims.Known(Map.of(), List.of());
     Claims claims = new Claims(files, none, TableExport::sleep);
     long seed = new SecureRandom().nextLong();

@@ -2,13 +2,16 @@ package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.api.Controller;
+import tessera.api.TableRequest;
 import tessera.core.backup.BackupClient;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Request;
 import tessera.testkit.world.World;
 
@@ -63,5 +66,64 @@ class BackupCommandsTest extends ServingCluster {
               .hasMessageContaining("letters, digits");
           assertThat(backups.directory().files().list(checkpoints)).isEmpty();
         });
+  }
+
+  @Test
+  void restoreGivesUpIfTooFewDisksCanBeRead() {
+    terminal.backUp();
+    var _ = cluster.workers().getFirst().disk().health().takeDown();
+    world.eventQueue().runFor(10 * SECOND);
+    var settings = new BackupClient.JobSettings(1, "", Optional.empty(), Optional.empty(), "");
+
+    terminal.run(
+        () ->
+            assertThatThrownBy(
+                    () ->
+                        terminal
+                            .backups()
+                            .restoreJob(9, "copy", terminal.backups().open(), settings))
+                .hasMessageContaining("too few workers"));
+  }
+
+  @Test
+  void restoredJobReplacesOnlyTheOutputThatItsOriginalWouldHave() {
+    String output = World.SHARED + "/out";
+    ask(new Request.Cancel("job"));
+    cluster.offer(
+        "once",
+        () ->
+            (tables, _) -> {
+              serveCounts(tables);
+              var lines = tables.output();
+              var write = tables.kernel("write", partition -> partition.of(lines).add(1).endLine());
+              return controller -> {
+                controller.serve();
+                controller.serve();
+                controller.pass(write);
+              };
+            });
+    world.shared().put(output + "/part-00000", new byte[1]);
+    submit(
+        new JobSpec(
+            "once",
+            2,
+            "once",
+            new byte[0],
+            List.of("--output", output, "--overwrite"),
+            "/",
+            3,
+            1,
+            "",
+            3,
+            0));
+    call("once", new TableRequest.Get(1));
+    terminal.backUp(11, "once");
+    ask(new Request.Cancel("once"));
+    terminal.restore(Optional.empty());
+    call("copy", new TableRequest.Get(1));
+    assertThat(awaitEnd("copy").failure()).isEmpty();
+
+    assertThatThrownBy(() -> terminal.restore(14, "later", Optional.empty(), backup -> backup))
+        .hasMessageContaining("holds an output");
   }
 }

@@ -13,9 +13,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Controller;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
+import tessera.core.store.StoreCopy;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
+import tessera.protocol.Volumes;
+import tessera.protocol.Wire;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.World;
@@ -165,6 +168,49 @@ class ConfirmationTest extends CountingCluster {
 
     await(() -> replies.size() == updates);
     assertThat(get("job")).isEqualTo(100 + updates);
+  }
+
+  @Test
+  void workersThatCannotWriteToTheStoreAreNotAskedForEveryUpdate() {
+    serveOneKey();
+    cluster.workers().subList(0, WORKERS - 1).forEach(Machine::refuseSharedWrites);
+    ask(adding(1, "finds the last worker"));
+    long began = world.eventQueue().now();
+
+    for (int update = 0; update < 20; update++) {
+      ask(adding(1, "update " + update));
+    }
+
+    assertThat(world.eventQueue().now() - began).isLessThan(10 * SECOND);
+  }
+
+  @Test
+  void emptiedStoreDoesNotStopAJobWhoseCopyWasBegunInFormat9() {
+    serveOneKey();
+    cluster.controllers().getFirst().kill();
+    world.eventQueue().runFor(SECOND);
+    cluster
+        .ensemble()
+        .metadata()
+        .replaceAll(
+            (key, value) -> {
+              if (!key.startsWith(StoreCopy.KEY)) {
+                return value;
+              }
+              var now = Wire.decode(StoreCopy.Recorded.class, value);
+              return Wire.encode(
+                  StoreCopy.Recorded.class,
+                  new StoreCopy.Recorded(
+                      now.dataset(), now.directory(), now.copy(), 0, Volumes.NONE, false));
+            });
+    terminal.run(
+        () -> {
+          var files = terminal.backups().directory().files();
+          files.delete(files.list(STORE).getFirst().location());
+        });
+    cluster.start(cluster.controllers().getFirst());
+
+    assertThat(ask(adding(1, "later"))).isInstanceOf(Reply.Served.class);
   }
 
   private void serveOneKey() {

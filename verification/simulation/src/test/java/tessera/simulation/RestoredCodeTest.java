@@ -280,7 +280,8 @@ class RestoredCodeTest extends ServingCluster {
   private BackupContents withoutSchemas(BackupContents backup) {
     var job = (BackupContents.Job) backup.subject();
     return new BackupContents(
-        new BackupContents.Job(job.spec(), job.inputs(), job.fixedTables(), Optional.empty(), 0),
+        new BackupContents.Job(
+            job.spec(), job.inputs(), job.fixedTables(), Optional.empty(), 0, ""),
         backup.data());
   }
 

@@ -551,7 +551,12 @@ class ServingStateTest extends ServingCluster {
           var job = (BackupContents.Job) withoutOrigin(backup).subject();
           return new BackupContents(
               new BackupContents.Job(
-                  job.spec().withJar(oldJar), job.inputs(), job.fixedTables(), Optional.empty(), 0),
+                  job.spec().withJar(oldJar),
+                  job.inputs(),
+                  job.fixedTables(),
+                  Optional.empty(),
+                  0,
+                  ""),
               backup.data());
         });
   }

@@ -29,16 +29,19 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
    * @param spec with the number of partitions that the job has, if it has started
    * @param fixedTables the published tables that it reads at one version; 0 if there was none
    * @param lastTableVersion no less than any version that it has seen of a table that it follows
+   * @param replacedOutput identifies the output that it was to overwrite, or is empty
    */
   public record Job(
       JobSpec spec,
       Optional<JobMetadata.Inputs> inputs,
       Map<String, Long> fixedTables,
       @Since(9) Optional<Schemas> schemas,
-      @Since(9) long lastTableVersion)
+      @Since(9) long lastTableVersion,
+      @Since(10) String replacedOutput)
       implements Subject {
     public Job with(JobSpec otherSpec, Optional<JobMetadata.Inputs> otherInputs) {
-      return new Job(otherSpec, otherInputs, fixedTables, schemas, lastTableVersion);
+      return new Job(
+          otherSpec, otherInputs, fixedTables, schemas, lastTableVersion, replacedOutput);
     }
   }
 
@@ -76,7 +79,8 @@ public record BackupContents(Subject subject, Optional<Manifest> data) {
                   job.inputs.map(Format8::convert),
                   job.fixedTables,
                   job.schemas,
-                  Format8.LAST_TABLE_VERSION);
+                  Format8.LAST_TABLE_VERSION,
+                  job.replacedOutput);
           case Graph graph -> graph;
           case Table table ->
               new Table(

@@ -12,6 +12,7 @@ import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
 import tessera.core.upgrade.Format8;
+import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.VersionedFile;
@@ -44,6 +45,7 @@ public record BackupDirectory(FileStore files, String location) {
    * start together at most one goes on. It may be repeated.
    */
   void claim(long id) throws IOException {
+    Volumes.NONE.requireMounted(location, files.mounts());
     if (files.describe(location).filter(entry -> !entry.directory()).isPresent()
         || holdsMoreThanDataOf(id)) {
       throw occupied();

@@ -368,7 +368,8 @@ final class BackupRequests {
               metadata.inputs.get(),
               pins.fixed(),
               metadata.schemas.get(),
-              catalog.lastVersion() + pins.followedOffset());
+              catalog.lastVersion() + pins.followedOffset(),
+              metadata.context.get().map(JobMetadata.Context::replacedOutput).orElse(""));
       start(new BackupContents(subject, checkpoint), Place.ofJob(metadata.id, spec));
     }
 
@@ -680,7 +681,8 @@ final class BackupRequests {
               backup.outline(),
               job.schemas().filter(_ -> backup.data().isPresent()),
               request.formerJar(),
-              request.unchecked());
+              request.unchecked(),
+              job.replacedOutput());
       submissions.submit(
           job.spec(),
           Optional.of(new Submissions.Restored(dataset.id(), declared, input, state)),

@@ -135,6 +135,13 @@ public record Admission(Environment environment) {
         refuseAliasedInput(job, new OutputDirectory(environment.files(), location, claim));
       }
     }
+    if (!replaced.isEmpty()
+        && !replaced.equals(
+            request.restored().map(DriverMessage.Restoring::replacedOutput).orElse(replaced))) {
+      throw new BadInputException(
+          "%s holds an output that may be later than the backup, and the job would replace it; move it away first"
+              .formatted(location));
+    }
     String atFirst = request.context().map(JobMetadata.Context::replacedOutput).orElse(replaced);
     if (!replaced.isEmpty() && !replaced.equals(atFirst)) {
       throw new Failure.Expected(

@@ -118,12 +118,14 @@ public final class DriverMessage {
    *
    * @param formerJar the digest of a jar that is being replaced, if the backup has no schemas
    * @param unchecked whether the user vouches for codecs that differ
+   * @param replacedOutput identifies the only output that it may overwrite
    */
   public record Restoring(
       Optional<Outline> outline,
       Optional<Schemas> schemas,
       Optional<byte[]> formerJar,
-      boolean unchecked) {}
+      boolean unchecked,
+      String replacedOutput) {}
 
   /** What the metadata store has of a failed job. */
   public record Resumed(JobMetadata.Submitted job, Optional<Publication> publication) {}

@@ -107,6 +107,9 @@ final class CopyScheduler {
     final Map<Long, Task> tasks = new TreeMap<>();
     long progressTick;
 
+    /** Until then other workers go first, since this one could not use the storage. */
+    long shunnedUntilTick;
+
     long bytes() {
       return tasks.values().stream().mapToLong(Task::bytes).sum();
     }
@@ -152,7 +155,7 @@ final class CopyScheduler {
   /** Ends the tasks of workers that hang or are dead. One that was only paused may soon be back. */
   void tick() {
     for (Member worker : List.copyOf(queues.keySet())) {
-      queuesOf(worker).values().removeIf(queue -> queue.tasks.isEmpty());
+      queuesOf(worker).values().removeIf(queue -> queue.tasks.isEmpty() && !isShunned(queue));
       List<Queue> its = List.copyOf(queuesOf(worker).values());
       if (store.failureDetector.isAlive(worker)) {
         its.forEach(queue -> endIfHung(worker, queue));
@@ -226,6 +229,10 @@ final class CopyScheduler {
       store.askForHeartbeat.accept(worker);
     }
     return () -> queue.tasks.remove(id);
+  }
+
+  private boolean isShunned(Queue queue) {
+    return store.clock.now() < queue.shunnedUntilTick;
   }
 
   private boolean isBusy(Member worker, QueueKey key) {
@@ -352,10 +359,14 @@ final class CopyScheduler {
     /** Prefers other targets to this one. */
     void distrust(Member target) {
       failures.merge(target, 1, Integer::sum);
+      if (kind == Kind.CONFIRMATION) {
+        queueOf(target, queueKey).shunnedUntilTick = store.clock.now() + TASK_TICKS;
+      }
     }
 
     private int doubt(Member worker) {
       return 2 * failures.getOrDefault(worker, 0)
+          + (isShunned(queueOf(worker, queueKey)) ? 4 : 0)
           + (store.health.shouldStorageAvoid(worker) ? 1 : 0)
           + (store.health.isLeaving(worker) ? 2 : 0);
     }
@@ -372,7 +383,15 @@ final class CopyScheduler {
                             Math.max(begunTick, queueOf(each, queueKey).progressTick),
                             queueOf(each, queueKey).firstBytes() / DISK_BYTES_PER_TICK))
                 .toList();
-        case REPAIR, TRANSFER, CONFIRMATION, INSPECTION -> List.of();
+        // If all workers are slow, so is the store, and another attempt would only add to that.
+        case CONFIRMATION ->
+            isLate(begunTick, bytes / BYTES_PER_TICK)
+                    && store.staying().stream()
+                        .anyMatch(
+                            each -> !targets.contains(each) && !isShunned(queueOf(each, queueKey)))
+                ? List.copyOf(unanswered)
+                : List.of();
+        case REPAIR, TRANSFER, INSPECTION -> List.of();
       };
     }
 
@@ -389,7 +408,9 @@ final class CopyScheduler {
 
     private void blame(Member target) {
       distrust(target);
-      store.health.copyFailed(target);
+      if (!kind.isTransfer()) {
+        store.health.copyFailed(target);
+      }
     }
 
     void abandon() {
@@ -511,6 +532,7 @@ final class CopyScheduler {
         return;
       }
       if (report.outcome() == Outcome.DONE) {
+        queueOf(target, queueKey).shunnedUntilTick = 0;
         unanswered.remove(target);
         durableCopies++;
         failedReads = 0;

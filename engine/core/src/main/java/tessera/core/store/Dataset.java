@@ -127,8 +127,9 @@ public final class Dataset {
    * until the dataset is dropped. The directory's parent must exist.
    */
   public void copyTo(String directory, Volumes volumes) {
+    Volumes above = volumes.only(Volumes.upFrom(directory)::contains);
+    storeCopy.ifPresent(copy -> copy.volumes = above);
     if (storeCopy.isEmpty() && !dropped) {
-      Volumes above = volumes.only(Volumes.upFrom(directory)::contains);
       var empty = new StoreCopy.Recorded(id, directory, Optional.empty(), 0, above, false);
       store.copyRecords.write(id, Optional.of(empty), () -> {});
       storeCopy = Optional.of(new StoreCopy(store, this, empty));

@@ -82,6 +82,10 @@ public final class StoreCopy {
   private final StoreUpkeep upkeep;
   private Optional<Manifest> lastAligned = Optional.empty();
   private Optional<Pass> pass = Optional.empty();
+
+  /** Those of the record, unless that has none. */
+  Volumes volumes;
+
   private boolean removing;
   private boolean removed;
   private long removalTick;
@@ -96,6 +100,7 @@ public final class StoreCopy {
     this.store = store;
     this.dataset = dataset;
     records.add(recorded);
+    volumes = recorded.volumes;
     upkeep = new StoreUpkeep(store, dataset, this);
     caughtUpTick = store.clock.now();
     revealed = recorded.complete ? 0 : store.nextStamp();
@@ -368,8 +373,7 @@ public final class StoreCopy {
 
   private void record(Optional<Manifest> copy, long atNanos) {
     Recorded next =
-        new Recorded(
-            dataset.id(), directory(), copy, atNanos, records.getLast().volumes, isComplete(copy));
+        new Recorded(dataset.id(), directory(), copy, atNanos, volumes, isComplete(copy));
     records.add(next);
     store.copyRecords.write(
         dataset.id(),
@@ -401,7 +405,7 @@ public final class StoreCopy {
   /** The store may have been emptied. A job that is ending removes that directory itself. */
   void remakeParent() {
     if (dataset.toCopy().isPresent()) {
-      store.remakeParent.accept(directory(), records.getLast().volumes);
+      store.remakeParent.accept(directory(), volumes);
     }
   }
 

@@ -23,6 +23,12 @@ final class StoreUpkeep {
   private static final Logger LOG = LoggerFactory.getLogger(StoreUpkeep.class);
   private static final int LISTING_TICKS = 60 * Ticks.PER_SECOND;
   private static final int RETRY_TICKS = 2 * Ticks.PER_SECOND;
+
+  /** After this long another worker is asked too, since one may have no path to the store. */
+  private static final int PATIENCE_TICKS = 3 * Ticks.PER_SECOND;
+
+  private static final int MOST_LISTINGS = 3;
+
   private static final int SCRUB_BYTES_PER_TICK = 16_000_000 / Ticks.PER_SECOND;
 
   /**
@@ -38,7 +44,8 @@ final class StoreUpkeep {
   private final Deque<SavedFileName> unscrubbed = new ArrayDeque<>();
   private boolean hasDirectory;
   private boolean unreachable;
-  private boolean listing;
+  private int listings;
+  private long askedTick;
   private boolean scrubbing;
   private long listingTick;
   private long scrubTick;
@@ -65,7 +72,7 @@ final class StoreUpkeep {
   }
 
   boolean isListing() {
-    return listing;
+    return listings > 0;
   }
 
   boolean wasSeenSince(long tick) {
@@ -85,8 +92,16 @@ final class StoreUpkeep {
 
   void tick() {
     long now = store.clock.now();
-    if (!listing && now >= listingTick && !store.staying().isEmpty()) {
-      listing = true;
+    boolean hangs =
+        listings > 0
+            && listings < MOST_LISTINGS
+            && seenTick < askedTick
+            && now - askedTick > PATIENCE_TICKS;
+    boolean due = (listings == 0 || seenTick == askedTick) && now >= listingTick;
+    if ((hangs || due) && !store.staying().isEmpty()) {
+      turn += hangs ? 1 : 0;
+      listings++;
+      askedTick = now;
       listingTick = now + LISTING_TICKS;
       inspect(copy.upkeep(), absent -> listed(absent, now));
     }
@@ -100,7 +115,10 @@ final class StoreUpkeep {
   }
 
   private void listed(Optional<List<SavedFileName>> absent, long begunTick) {
-    listing = false;
+    listings--;
+    if (begunTick < seenTick) {
+      return;
+    }
     unreachable = absent.isEmpty();
     if (absent.isPresent()) {
       hasDirectory = true;

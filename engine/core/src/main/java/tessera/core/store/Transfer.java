@@ -121,7 +121,7 @@ public final class Transfer {
 
   public void tick() {
     List<Member> candidates = store.staying();
-    int wanted = toDisks ? store.copyCount.needed() : 1;
+    int wanted = copiesWanted();
     int waiting = 0;
     for (int at = 0; at < copies.size() && waiting < LOOK_AHEAD; at++) {
       copies.get(at).advance(candidates, wanted, targets -> targets.size() >= wanted);
@@ -139,7 +139,16 @@ public final class Transfer {
 
   /** The latest failure, unless a task has succeeded since; or empty. */
   public String problem() {
-    return store.staying().isEmpty() ? "no worker is available" : problem;
+    List<Member> workers = store.staying();
+    List<String> unreadable =
+        workers.stream().filter(each -> !store.copyCount.canHold(each)).map(Member::name).toList();
+    if (workers.isEmpty()) {
+      return "no worker is available";
+    } else if (!unreadable.isEmpty() && workers.size() - unreadable.size() < copiesWanted()) {
+      return "too few workers can take a copy, since %s cannot read its disk; mend that, drain the worker or add another"
+          .formatted(unreadable.getFirst());
+    }
+    return problem;
   }
 
   public int durableFiles() {
@@ -168,6 +177,10 @@ public final class Transfer {
         new Manifest(
             id, manifest.round(), manifest.history(), inPlace, manifest.chains(), totalBytes());
     return Optional.of(chains.relocated(copies.stream().map(Copy::relocation).toList()));
+  }
+
+  private int copiesWanted() {
+    return toDisks ? store.copyCount.needed() : 1;
   }
 
   private boolean isFull(List<Source> file) {

@@ -14,6 +14,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
+import tessera.internal.volume.Mounts;
 import tessera.protocol.Fault;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -21,6 +22,7 @@ import tessera.protocol.Request;
 /** An empty store, whose failures each take 10 s. */
 class BackupClientTest implements BackupClient.Session {
   private Duration now = Duration.ZERO;
+  private Mounts mounts = Mounts.NONE;
 
   @Test
   void backupAndRestoreWaitForAStoreThatIsDownAsTheyBegin() {
@@ -58,6 +60,22 @@ class BackupClientTest implements BackupClient.Session {
     assertThatThrownBy(clientFor(missing, 40)::open).isSameAs(missing);
   }
 
+  @Test
+  void backupWritesNothingBelowAMountPointThatIsKnownToBeBare() {
+    mounts =
+        (Mounts)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Mounts.class},
+                (_, _, _) -> {
+                  throw new IOException("/saved is not mounted");
+                });
+
+    assertThatThrownBy(
+            () -> clientFor(new IOException(), 0).backUp(1, "job", Request.BackUp.Kind.ANY))
+        .hasMessage("/saved is not mounted");
+  }
+
   private BackupClient clientFor(IOException failure, long untilSeconds) {
     Object files =
         Proxy.newProxyInstance(
@@ -68,7 +86,11 @@ class BackupClientTest implements BackupClient.Session {
                 sleep(Duration.ofSeconds(10));
                 throw failure;
               }
-              return method.getName().equals("list") ? List.of() : Optional.empty();
+              return switch (method.getName()) {
+                case "list" -> List.of();
+                case "mounts" -> mounts;
+                default -> Optional.empty();
+              };
             });
     BackupDirectory directory = new BackupDirectory((FileStore) files, "/saved");
     return new BackupClient(directory, this, Duration.ofMinutes(5));

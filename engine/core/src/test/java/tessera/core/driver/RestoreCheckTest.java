@@ -18,7 +18,7 @@ class RestoreCheckTest {
     Declarations former = jobWith(Codec.LONG, 0L);
     var backup =
         new DriverMessage.Restoring(
-            Optional.of(Outline.of(former)), Optional.empty(), Optional.of(new byte[1]), false);
+            Optional.of(Outline.of(former)), Optional.empty(), Optional.of(new byte[1]), false, "");
 
     assertThatThrownBy(() -> RestoreCheck.fit(jobWith(Codec.DOUBLE, 0.0), backup, () -> former))
         .hasMessageContaining("was Codec.LONG, and is now Codec.DOUBLE");
