@@ -99,7 +99,7 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
       boolean filled = !overwrite && !content.isEmpty();
       if (!contested && !filled && output.isClaimed()) {
         if (overwrite) {
-          output.oldFiles().record(content);
+          OldFiles.record(output, content);
         }
         return claim;
       }

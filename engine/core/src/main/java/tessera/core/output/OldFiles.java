@@ -11,42 +11,52 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
+import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 
 /**
  * The files that a commit may remove or replace: the {@link OutputFiles} that were there when its
- * claim was made, and those that the jobs of earlier claims have published since. Methods block.
+ * claim was made, and those that the jobs of earlier claims have published since.
  *
+ * @param recorded the names of the former; empty if the claim has no such list
  * @param followsOthers whether there were earlier claims
+ * @param marker the one that the directory has now
  */
-record OldFiles(FileStore files, String location, String staging, boolean followsOthers) {
-  private static final String REPLACED = "_replaces";
+record OldFiles(Optional<Set<String>> recorded, boolean followsOthers, Optional<Marker> marker) {
+  private static final String REPLACED = "/_replaces";
 
   /** Keeps the names of the output among these entries, which the job is going to replace. */
-  void record(List<FileStore.Entry> content) throws IOException {
+  static void record(OutputDirectory output, List<FileStore.Entry> content) throws IOException {
     String names =
         content.stream()
-            .filter(OutputFiles.in(files, location))
+            .filter(OutputFiles.in(output.files(), output.location()))
             .map(entry -> entry.name() + "\n")
             .collect(Collectors.joining());
-    files.write(staging + "/" + REPLACED, names.getBytes(UTF_8));
+    output.files().write(output.staging() + REPLACED, names.getBytes(UTF_8));
+  }
+
+  /** Without {@code --overwrite} there are none. */
+  static OldFiles of(OutputDirectory output, boolean overwrite) throws IOException {
+    return new OldFiles(
+        overwrite
+            ? OutputFiles.read(output.files(), output.staging() + REPLACED)
+                .map(names -> names.lines().collect(Collectors.toSet()))
+            : Optional.of(Set.of()),
+        overwrite && Claims.followsOthers(output.claim()),
+        OutputFiles.markerOf(output.files(), output.location()));
   }
 
   /**
-   * The names of the old files. Throws if another entry is in the way: one with the name of a new
+   * The entries that may be old files. Throws if another is in the way: one with the name of a new
    * file, or one that readers would take for a part of the new output.
    */
-  List<String> among(List<FileStore.Entry> content, Set<String> newNames, boolean overwrite)
-      throws IOException {
-    Optional<Set<String>> recorded = overwrite ? recorded() : Optional.of(Set.of());
-    Predicate<String> mayBeOld = mayHaveName(overwrite, recorded);
-    Predicate<FileStore.Entry> isOutput = OutputFiles.in(files, location);
-    List<String> old = new ArrayList<>();
+  List<FileStore.Entry> among(List<FileStore.Entry> content, Set<String> newNames) {
+    Predicate<FileStore.Entry> isOutput = OutputFiles.beside(marker);
+    List<FileStore.Entry> old = new ArrayList<>();
     for (FileStore.Entry entry : content) {
       boolean inTheWay = newNames.contains(entry.name()) || isOutput.test(entry);
-      boolean wasThere = recorded.orElse(Set.of()).contains(entry.name());
-      if (!entry.directory() && (wasThere || (inTheWay && mayBeOld.test(entry.name())))) {
-        old.add(entry.name());
+      if (!entry.directory() && (inTheWay ? mayInclude(entry) : wasThere(entry))) {
+        old.add(entry);
       } else if (inTheWay) {
         throw appeared(entry);
       }
@@ -54,41 +64,25 @@ record OldFiles(FileStore files, String location, String staging, boolean follow
     return old;
   }
 
-  /** Empty if the claim has no such list, as without {@code --overwrite}. */
-  Optional<Set<String>> recorded() throws IOException {
-    return OutputFiles.read(files, staging + "/" + REPLACED)
-        .map(names -> names.lines().collect(Collectors.toSet()));
-  }
-
   /**
-   * The entries that are in the way, and were neither recorded nor are in the present marker. They
-   * are the user's, unless the commit of an earlier claim is under way.
+   * One that was neither recorded nor is in the marker. It is the user's, unless the commit of
+   * another claim is under way.
    */
-  List<FileStore.Entry> unexplainedAmong(List<FileStore.Entry> content, Set<String> newNames)
-      throws IOException {
-    Optional<Set<String>> recorded = followsOthers ? recorded() : Optional.empty();
-    if (recorded.isEmpty()) {
-      return List.of();
-    }
-    Set<String> names = new HashSet<>(among(content, newNames, /* overwrite= */ true));
-    names.removeAll(recorded.get());
-    OutputFiles.markerOf(files, location)
-        .ifPresent(
-            marker -> {
-              names.remove(OutputFiles.SUCCESS);
-              marker.files().forEach(names::remove);
-            });
-    return content.stream().filter(entry -> names.contains(entry.name())).toList();
+  Optional<FileStore.Entry> firstUnexplained(List<FileStore.Entry> old) {
+    Set<String> published = new HashSet<>(marker.map(Marker::files).orElse(List.of()));
+    published.add(OutputFiles.SUCCESS);
+    return old.stream()
+        .filter(
+            entry -> recorded.isPresent() && !wasThere(entry) && !published.contains(entry.name()))
+        .findFirst();
   }
 
-  /** Which names an old file can have. */
-  Predicate<String> mayHaveName(boolean overwrite) throws IOException {
-    return mayHaveName(overwrite, recorded());
+  boolean mayInclude(FileStore.Entry entry) {
+    return followsOthers || recorded.isEmpty() || wasThere(entry);
   }
 
-  private Predicate<String> mayHaveName(boolean overwrite, Optional<Set<String>> recorded) {
-    return name ->
-        overwrite && (followsOthers || recorded.map(names -> names.contains(name)).orElse(true));
+  private boolean wasThere(FileStore.Entry entry) {
+    return recorded.orElse(Set.of()).contains(entry.name());
   }
 
   static BadInputException appeared(FileStore.Entry entry) {

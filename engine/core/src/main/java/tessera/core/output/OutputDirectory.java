@@ -14,7 +14,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -109,10 +108,6 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.makeDirectory(staging() + "/" + OWNER + job);
   }
 
-  OldFiles oldFiles() {
-    return new OldFiles(files, location, staging(), Claims.followsOthers(claim));
-  }
-
   /** Throws if the staging directory may be missing only because its file system is. */
   public void requireMounted(Volumes volumes) throws IOException {
     if (location.startsWith("/") && files.describe(staging()).isEmpty()) {
@@ -179,11 +174,10 @@ public record OutputDirectory(FileStore files, String location, long claim) {
       }
     }
     Claims.Listing present = Claims.Listing.of(files, location);
-    oldFiles().among(present.content(), all.keySet(), overwrite);
-    List<FileStore.Entry> unexplained =
-        oldFiles().unexplainedAmong(present.content(), all.keySet());
-    if (!unexplained.isEmpty() && !anotherMayBeCommitting(present.claims())) {
-      throw OldFiles.appeared(unexplained.getFirst());
+    OldFiles old = OldFiles.of(this, overwrite);
+    var unexplained = old.firstUnexplained(old.among(present.content(), all.keySet()));
+    if (unexplained.isPresent() && !anotherMayBeCommitting(present.claims())) {
+      throw OldFiles.appeared(unexplained.get());
     }
     List<String> lower =
         present.claims().stream()
@@ -400,7 +394,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     }
     return plan.overwrite()
         && !present.contains(SUCCESS)
-        && (!present.containsAll(oldFiles().recorded().orElse(Set.of()))
+        && (!present.containsAll(
+                OldFiles.of(this, /* overwrite= */ true).recorded().orElse(Set.of()))
             || (Claims.followsOthers(claim) && hasRevokedAll(plan)));
   }
 
@@ -522,7 +517,10 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     }
     // A file with a winner's name is left for the move to replace.
     List<String> old =
-        oldFiles().among(present, publication.winners().keySet(), publication.overwrite()).stream()
+        OldFiles.of(this, publication.overwrite())
+            .among(present, publication.winners().keySet())
+            .stream()
+            .map(FileStore.Entry::name)
             .filter(name -> !publication.winners().containsKey(name))
             .toList();
     // The old marker goes first, and alone: it must never stand beside a mix of old and new.
@@ -533,20 +531,27 @@ public record OutputDirectory(FileStore files, String location, long claim) {
 
   /** After an interruption: throws if somebody's file has taken the name of one that is staged. */
   private void requireFreeNames(Publication publication) throws IOException {
-    Predicate<String> mayBeOld = oldFiles().mayHaveName(publication.overwrite());
-    List<FileStore.Entry> present = files.list(location);
+    Map<String, FileStore.Entry> taken = new TreeMap<>();
+    for (FileStore.Entry entry : files.list(location)) {
+      String stagedName = publication.winners().get(entry.name());
+      if (stagedName != null && !entry.directory()) {
+        taken.put(stagedName, entry);
+      }
+    }
     List<FileStore.Entry> staged = files.list(staging());
+    taken.keySet().retainAll(OutputFiles.lengthsOf(staged).keySet());
+    if (taken.isEmpty()) {
+      return;
+    }
+    taken.values().removeIf(OldFiles.of(this, publication.overwrite())::mayInclude);
     Map<String, Integer> checksums = Checksums.recordedAmong(files, staged);
-    checksums.keySet().retainAll(OutputFiles.lengthsOf(staged).keySet());
-    for (FileStore.Entry entry : present) {
-      Integer checksum = checksums.get(publication.winners().getOrDefault(entry.name(), ""));
+    for (Map.Entry<String, FileStore.Entry> file : taken.entrySet()) {
       // An object store moves by copying, so a file may be in both places.
+      Integer checksum = checksums.get(file.getKey());
       if (checksum != null
-          && !entry.directory()
-          && !mayBeOld.test(entry.name())
-          && !Checksums.matches(files, entry, checksum)
+          && !Checksums.matches(files, file.getValue(), checksum)
           && isPending(publication)) {
-        throw OldFiles.appeared(entry);
+        throw OldFiles.appeared(file.getValue());
       }
     }
   }

@@ -143,8 +143,11 @@ public final class OutputFiles {
 
   /** Which entries of the directory are a job's output. */
   static Predicate<FileStore.Entry> in(FileStore files, String directory) throws IOException {
-    Set<String> listed =
-        markerOf(files, directory).map(marker -> Set.copyOf(marker.files)).orElse(Set.of());
+    return beside(markerOf(files, directory));
+  }
+
+  static Predicate<FileStore.Entry> beside(Optional<Marker> present) {
+    Set<String> listed = present.map(marker -> Set.copyOf(marker.files)).orElse(Set.of());
     return entry -> {
       Matcher checksum = CHECKSUM.matcher(entry.name());
       String name = checksum.matches() ? checksum.group(1) : entry.name();
