@@ -95,6 +95,25 @@ class WitnessUpgradeIT {
     }
   }
 
+  @Test
+  void workersThatStartWithoutTheirDisksAreNotTakenForTheWitnesses() throws IOException {
+    loseTheControllersThatWereUp();
+    for (int id = 0; id < 3; id++) {
+      start("controller", "--id", id, "--state", "cluster/controller-" + id);
+      start("worker", "--threads", 1, "--name", "worker-" + id, "--state", "unmounted-" + id);
+    }
+    try (ProtocolClient client = ProtocolClient.connect(work.resolve("cluster"))) {
+      eventually().until(() -> client.status().workers().size() == 3);
+      assertThat(start("table", "list", "--timeout", 10).exitsWith(1).err())
+          .contains("waits for worker-");
+      client.status().workers().forEach(worker -> TestCluster.kill(worker.pid()));
+    }
+
+    try (TestCluster cluster = new TestCluster(work, 3, 3)) {
+      checkUpdates(cluster.client());
+    }
+  }
+
   private static void checkUpdates(ProtocolClient client) {
     assertThat(client.table("counters", "counts").get(7).join()).hasValue(11);
     assertThat(client.table("tally", "counts").get(7).join()).hasValue(100);

@@ -29,6 +29,7 @@ public sealed interface Message {
    * more often.
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
+   * @param disk the id of its state directory
    * @param leaving whether it has been given notice, and will soon exit
    */
   record Heartbeat(
@@ -39,6 +40,7 @@ public sealed interface Message {
       String stateDirectory,
       Processes processes,
       MetadataVersion seen,
+      long disk,
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports,
       String diskProblem,
@@ -102,7 +104,6 @@ public sealed interface Message {
    * @param voting whether it is in touch with its ensemble, and so could be elected
    * @param listed whether it has caught up, or has a problem to report
    * @param fit whether it hears a worker and can start drivers, as a leader must
-   * @param formerDisk the id that its disk had before an upgrade, or 0
    * @param jars the stamp of each jar on its disk, by digest
    */
   record ControllerHeartbeat(
@@ -112,7 +113,6 @@ public sealed interface Message {
       boolean voting,
       boolean listed,
       boolean fit,
-      long formerDisk,
       Map<String, Long> jars,
       Optional<SidecarJobs> sidecars,
       Optional<JarsInUse> jarsInUse)

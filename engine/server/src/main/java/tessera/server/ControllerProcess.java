@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -153,8 +154,8 @@ public record ControllerProcess(
     }
 
     @Override
-    public long formerDisk() {
-      return ensemble.formerDisk();
+    public Map<String, Long> disks() {
+      return ensemble.disks();
     }
 
     @Override

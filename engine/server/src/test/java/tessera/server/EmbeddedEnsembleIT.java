@@ -290,6 +290,25 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
+  void pausedLeaderBeginsANewTermIfTheOthersComeBackEmpty() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
+      Member paused = ensemble.leader();
+      paused.write("kept", 10);
+      long term = paused.term();
+      paused.pause();
+      List<Member> emptied = ensemble.except(paused);
+      emptied.forEach(Member::kill);
+      emptied.forEach(Member::wipe);
+      emptied.forEach(Member::start);
+      ensemble.await(() -> emptied.stream().allMatch(each -> each.said(WAITING)));
+
+      paused.resume();
+
+      ensemble.await(() -> paused.term() > term);
+    }
+  }
+
+  @Test
   void withOneMemberDeadEitherOfTheOthersCanRestartEvenWithAnOldDisk() throws IOException {
     try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
       Member leader = ensemble.leader();

@@ -298,6 +298,11 @@ public final class Cluster {
     }
 
     @Override
+    public Map<String, Long> disks() {
+      return ensemble.disks();
+    }
+
+    @Override
     public void resign() {
       if (machine.equals(ensemble.leader())) {
         ensemble.resign();

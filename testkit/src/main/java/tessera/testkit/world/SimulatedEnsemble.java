@@ -56,6 +56,9 @@ public final class SimulatedEnsemble {
   private static final class Member {
     boolean heldBack;
 
+    /** Counts the times that it was emptied. */
+    long id;
+
     /** What it had when it fell behind, if it has. */
     @Nullable Saved behindAt;
   }
@@ -117,7 +120,9 @@ public final class SimulatedEnsemble {
    */
   public void loseDisks(List<Machine> controllers) {
     for (Machine controller : controllers) {
-      Objects.requireNonNull(members.get(controller)).behindAt = new Saved(Map.of(), 0, 0);
+      Member member = Objects.requireNonNull(members.get(controller));
+      member.behindAt = new Saved(Map.of(), 0, 0);
+      member.id++;
     }
     if (upToDate() == 0) {
       Saved best =
@@ -132,6 +137,13 @@ public final class SimulatedEnsemble {
           .filter(member -> best.equals(member.behindAt))
           .forEach(member -> member.behindAt = null);
     }
+  }
+
+  /** The id of each controller's disk, by address. */
+  public Map<String, Long> disks() {
+    Map<String, Long> disks = new TreeMap<>();
+    members.forEach((controller, member) -> disks.put(controller.address(), member.id));
+    return disks;
   }
 
   private int upToDate() {

@@ -256,14 +256,69 @@ class ControllerDisksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {3, 5})
-  void aDeadWorkerDoesNotStopAClusterThatLostPowerAndTwoControllersDisks(int controllers) {
-    start(1, controllers, 4);
-    serve(0);
+  @CsvSource({"3, 1", "5, 2"})
+  void aDeadWorkerDoesNotStopAClusterThatLostPowerAndAMinorityOfDisks(int controllers, int lost) {
+    loseDisksAndAWorker(controllers, lost);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /** The third controller cannot tell this from having missed a write that only that worker saw. */
+  @Test
+  void deadWorkerIsAwaitedAfterTwoOfThreeDisksUntilItIsDrained() {
+    String dead = loseDisksAndAWorker(3, 2);
+    assertUnanswered(get());
+    assertThat(ask(new Request.Describe()).toString()).contains("waits for " + dead);
+
+    assertThat(ask(new Request.Drain(dead))).isEqualTo(new Reply.Accepted());
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /** Only the late workers were up for the second revocation. */
+  @ParameterizedTest
+  @CsvSource({"6, 3, false", "6, 3, true", "3, 2, true", "4, 1, false"})
+  void olderRecordsAreNotServedWhileTheWorkersThatKnowBetterAreLate(
+      int workers, int lateCount, boolean othersJoin) {
+    start(1, 3, workers);
+    assertThat(ask(new Request.Revoke(76, false))).isEqualTo(new Reply.Accepted());
+    List<Machine> late = List.copyOf(cluster.workers().subList(0, lateCount));
+    Machine survivor = standby();
+    survivor.kill();
+    cluster.workers().stream().skip(lateCount).forEach(Machine::kill);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
     cluster.machines().forEach(Machine::cutPower);
-    loseDisks(cluster.controllers().subList(0, 2));
-    Machine dead = cluster.workers().getFirst();
-    cluster.machines().stream().filter(each -> !each.equals(dead)).forEach(this::revive);
+    loseDisks(allBut(survivor));
+    cluster.machines().stream().filter(each -> !late.contains(each)).forEach(this::revive);
+    if (othersJoin) {
+      late.forEach(_ -> cluster.addWorker());
+    }
+
+    assertUnanswered(new Request.ListRevoked());
+
+    late.forEach(this::revive);
+    assertThat(ask(new Request.ListRevoked()).toString()).contains(HALTED);
+  }
+
+  @Test
+  void newWorkerThatMetOlderRecordsDoesNotStopTheGoodOnesWhenTheyArePutBack() {
+    Map<String, byte[]> good = loseTheOnlyTwoDisksOfAnUpdate();
+    cluster.controllers().forEach(this::revive);
+    cluster.addWorker();
+    world.eventQueue().runFor(20 * SECOND);
+
+    cluster.ensemble().restore(good);
+    cluster.machines().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void requestIsNotRefusedWhileTheControllersTakeUpTheGoodRecords() {
+    Map<String, byte[]> good = loseTheOnlyTwoDisksOfAnUpdate();
+    cluster.machines().forEach(this::revive);
+    await(() -> cluster.ensemble().metadata().containsKey("lacks"));
+    world.eventQueue().after(7 * SECOND, () -> cluster.ensemble().restore(good));
 
     assertThat(read()).isEqualTo(acknowledged);
   }
@@ -387,6 +442,39 @@ class ControllerDisksTest {
     cluster.offer("counters", Counters::new);
     client = new SimulatedClient(cluster, "client", 2 * SECOND);
     world.eventQueue().runFor(5 * SECOND);
+  }
+
+  /** Returns the worker's name. */
+  private String loseDisksAndAWorker(int controllers, int lost) {
+    start(1, controllers, 4);
+    serve(0);
+    Machine dead = cluster.workers().getFirst();
+    String name = cluster.nameOf(dead);
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisks(cluster.controllers().subList(0, lost));
+    cluster.machines().stream().filter(each -> !each.equals(dead)).forEach(this::revive);
+    return name;
+  }
+
+  /** Leaves every machine off, and returns the records that were lost. */
+  private Map<String, byte[]> loseTheOnlyTwoDisksOfAnUpdate() {
+    start(1, 3, 3);
+    serve(0);
+    Machine survivor = standby();
+    survivor.kill();
+    update();
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    Map<String, byte[]> good = new HashMap<>(cluster.ensemble().metadata());
+    loseDisks(allBut(survivor));
+    return good;
+  }
+
+  private void assertUnanswered(Request request) {
+    List<Reply> replies = new ArrayList<>();
+    client.ask(request, replies::add);
+    world.eventQueue().runFor(120 * SECOND);
+    assertThat(replies).isEmpty();
   }
 
   private Submission submit(String name, byte[] jar, int minWorkers) {

@@ -64,11 +64,11 @@ public final class ControllerNode {
   final Controllers controllers;
   final ProcessPool drivers;
   final JarStore jars;
+  final QuorumParticipant quorumParticipant;
 
   private final LogFile log;
   private final ReadRelay reads;
   private final Sidecars sidecars;
-  private final QuorumParticipant quorumParticipant;
 
   /** Present from the election on. It then makes the leader. */
   private @Nullable Takeover takeover;
@@ -140,8 +140,11 @@ public final class ControllerNode {
     takeover.start();
   }
 
-  private void begin(Term term) {
-    leader = new Leader(this, term);
+  private void begin(Term term, RollbackCheck check) {
+    if (leader != null) {
+      leader.close();
+    }
+    leader = new Leader(this, term, check);
     releaseHeld();
   }
 
@@ -241,7 +244,6 @@ public final class ControllerNode {
         quorumParticipant.isVoting(),
         true,
         unfitness().isEmpty(),
-        0,
         Map.of(),
         Optional.empty(),
         Optional.empty());
@@ -293,6 +295,10 @@ public final class ControllerNode {
       client.accept(new Reply.NotLeader(controllers.problem(), controllers.addresses));
     } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
       client.accept(replyToRevoked(from, asker));
+    } else if (request instanceof Request.Drain(String worker)
+        && takeover != null
+        && takeover.drain(worker)) {
+      client.accept(new Reply.Accepted());
     } else {
       Leader leading = leader;
       open.admit(from, asker, request, client, admitted -> leading.answer(request, admitted));

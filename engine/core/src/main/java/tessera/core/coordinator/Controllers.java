@@ -35,7 +35,6 @@ final class Controllers {
       boolean voting,
       boolean listed,
       boolean fit,
-      long formerDisk,
       Map<String, Long> jars,
       long tick) {}
 
@@ -87,7 +86,6 @@ final class Controllers {
             voting,
             listed,
             fit,
-            quorumParticipant.formerDisk(),
             node.jars.held(),
             sidecars,
             inUse);
@@ -119,7 +117,6 @@ final class Controllers {
             heartbeat.voting(),
             heartbeat.listed(),
             heartbeat.fit(),
-            heartbeat.formerDisk(),
             heartbeat.jars(),
             tick));
   }
@@ -130,14 +127,6 @@ final class Controllers {
         .filter(heard -> heard.jars.getOrDefault(digest, -1L) >= stamp)
         .map(heard -> heard.controller.address())
         .toList();
-  }
-
-  /** See {@link QuorumParticipant#formerDisk}. By address, for those that are heard. */
-  Map<String, Long> formerDisks() {
-    Map<String, Long> disks = new TreeMap<>();
-    others.forEach((address, heard) -> disks.put(address, heard.formerDisk));
-    disks.put(network.address(), quorumParticipant.formerDisk());
-    return disks;
   }
 
   /** How many it takes to survive the loss of two disks; all, if there are fewer. */

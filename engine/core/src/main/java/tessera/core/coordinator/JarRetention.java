@@ -106,6 +106,8 @@ final class JarRetention {
     }
     Jar jar = use(digest);
     if (isReplicated(digest)) {
+      // The job may be accepted, and status asked for, before the next tick.
+      jar.jobTick = tick;
       return Optional.empty();
     }
     String why =

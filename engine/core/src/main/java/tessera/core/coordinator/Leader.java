@@ -85,7 +85,7 @@ final class Leader {
   private List<Processes.Request> requested = List.of();
   private long requestedStamp;
 
-  Leader(ControllerNode node, Term term) {
+  Leader(ControllerNode node, Term term, RollbackCheck rollbackCheck) {
     this.node = node;
     this.term = term;
     clock = node.clock;
@@ -114,7 +114,7 @@ final class Leader {
     submissions =
         new Submissions(
             node.drivers, environment, term, store, catalog, jobs, jars, this::updateRequests);
-    rollbackCheck = new RollbackCheck(term);
+    this.rollbackCheck = rollbackCheck;
     drains =
         new Drains(
             term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
@@ -324,8 +324,7 @@ final class Leader {
     Consumer<Reply> client = leadershipCheck.guard(request, asker);
     Optional<RollbackCheck.Halt> halt = rollbackCheck.halt();
     if (halt.isPresent() && (halt.get().deposed() || !(request instanceof Request.Describe))) {
-      client.accept(
-          halt.get().deposed() ? new Reply.NotLeader() : Reply.error(halt.get().reason()));
+      client.accept(rollbackCheck.replyTo(request, halt.get()));
       return;
     }
     try {

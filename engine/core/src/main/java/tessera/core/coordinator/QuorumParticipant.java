@@ -1,6 +1,7 @@
 package tessera.core.coordinator;
 
 import java.util.List;
+import java.util.Map;
 
 /** This controller's member of the ZooKeeper ensemble. Callable from any thread. */
 public interface QuorumParticipant {
@@ -12,9 +13,12 @@ public interface QuorumParticipant {
     return "";
   }
 
-  /** The id that its disk had before an upgrade, or 0 if it is new or was put back since. */
-  default long formerDisk() {
-    return 0;
+  /**
+   * The ids of this member's disk and of those that are known to vote with it, by address. A disk
+   * that is emptied, or put back from a copy, gets a new id. Empty if the ensemble is the user's.
+   */
+  default Map<String, Long> disks() {
+    return Map.of();
   }
 
   /** The controllers' addresses, if the ensemble is theirs. They may grow while this one runs. */

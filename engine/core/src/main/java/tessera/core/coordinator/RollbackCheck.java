@@ -8,7 +8,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.metadata.Term;
+import tessera.core.task.TickClock;
+import tessera.core.task.Ticks;
 import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 
 /**
  * Decides whether a new leader may use the metadata that it found. It may not if the metadata has
@@ -23,7 +27,14 @@ final class RollbackCheck {
    */
   record Halt(String reason, boolean deposed) {}
 
+  /** How long the other controllers get to find, on their disks, the records that these lack. */
+  private static final int SEARCH_TICKS = 10 * Ticks.PER_SECOND;
+
   private final Term term;
+  private final TickClock clock;
+
+  /** Until then clients are to ask again, since a leader with all the records may yet follow. */
+  private long hopefulUntil;
 
   /** Workers that have reported a version from this term, and so cannot have seen a later one. */
   private final Set<String> following = new HashSet<>();
@@ -32,7 +43,8 @@ final class RollbackCheck {
   private Optional<MetadataVersion> lacked = Optional.empty();
   private Optional<Halt> halt;
 
-  RollbackCheck(Term term) {
+  RollbackCheck(Term term, TickClock clock) {
+    this.clock = clock;
     this.term = term;
     halt = term.incompatibility().map(reason -> new Halt(reason, false));
   }
@@ -40,6 +52,23 @@ final class RollbackCheck {
   /** Once present, it stays for the rest of the term. */
   Optional<Halt> halt() {
     return halt;
+  }
+
+  /** Halts a leader that stands in while its {@link Takeover} waits. */
+  void await(String reason) {
+    halt = Optional.of(new Halt(reason, false));
+    hopefulUntil = Long.MAX_VALUE;
+  }
+
+  /** What a halted leader tells a client. */
+  Reply replyTo(Request request, Halt cause) {
+    if (cause.deposed) {
+      return new Reply.NotLeader();
+    }
+    // A client first asks for no job, to find the leader. Status and drains must reach this one.
+    return clock.now() < hopefulUntil && !request.equals(new Request.Specify(""))
+        ? new Reply.NotLeader(cause.reason, List.of())
+        : Reply.error(cause.reason);
   }
 
   /** Checks the version that a worker has seen. Returns the halt if this call caused it. */
@@ -63,6 +92,7 @@ final class RollbackCheck {
             .filter(mark -> mark.revision() > 0 && followersSince(mark) <= ahead.size());
     if (!latest.equals(lacked)) {
       lacked = latest;
+      hopefulUntil = Math.max(hopefulUntil, clock.now() + SEARCH_TICKS);
       term.recordLack(latest);
     }
   }

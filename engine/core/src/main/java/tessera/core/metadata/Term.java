@@ -37,7 +37,8 @@ public final class Term {
    */
   private static final String UNCONVERTED = "unconverted";
 
-  private static final Set<String> OWN_KEYS = Set.of(HEAD, BLANK, UNCONVERTED, Lineage.KEY);
+  private static final Set<String> OWN_KEYS =
+      Set.of(HEAD, BLANK, UNCONVERTED, Lineage.KEY, KnownDisks.KEY);
 
   /** Every release must be able to read this, so it never changes. */
   public record Head(int format, long revision) {}

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.metadata.Term;
 import tessera.core.rpc.RequestClient;
@@ -57,9 +58,17 @@ final class CopySearch {
     return holder;
   }
 
-  boolean hasAnswerFrom(String name) {
-    return searches.keySet().stream()
-        .anyMatch(each -> each.name().equals(name) && hasAnswered(each));
+  /** A namesake with another disk tells nothing: the witness's disk may just not be mounted. */
+  boolean hasAnswerFrom(String witness) {
+    WitnessDisks disks = latest.witnessDisks();
+    return answerers()
+        .anyMatch(each -> each.worker().name().equals(witness) && disks.isWitness(each));
+  }
+
+  private Stream<Heartbeat> answerers() {
+    return searches.values().stream()
+        .map(search -> search.worker)
+        .filter(each -> hasAnswered(each.worker()));
   }
 
   private boolean hasAnswered(Member worker) {
@@ -67,9 +76,9 @@ final class CopySearch {
     return search != null && search.parts != null && search.parts.isEmpty();
   }
 
-  /** How many worker processes have ever answered. */
+  /** How many worker processes have ever answered, of those whose disks are not new. */
   long answers() {
-    return searches.keySet().stream().filter(this::hasAnswered).count();
+    return answerers().filter(each -> each.seen().term() > 0).count();
   }
 
   boolean isFetchingFrom(Member worker) {

@@ -26,6 +26,10 @@ record Entries(Map<String, byte[]> byKey) {
     return get(Roster.KEY, Roster.class).orElse(Roster.NONE);
   }
 
+  WitnessDisks witnessDisks() {
+    return get(WitnessDisks.KEY, WitnessDisks.class).orElse(WitnessDisks.NONE);
+  }
+
   /** Orders by term, and then by revision, as Raft orders logs. */
   boolean isOlderThan(long term, long revision) {
     long own = lineage().lastTerm();

@@ -22,7 +22,7 @@ public final class WitnessJars {
   private static final String KEEPER = "keeper-";
 
   /** Is in every store that had a {@link Roster}, and stays until there is nothing left to do. */
-  private static final String DISKS = "witness-disks";
+  private static final String DISKS = WitnessDisks.KEY;
 
   private final Term term;
   private final JarStore store;

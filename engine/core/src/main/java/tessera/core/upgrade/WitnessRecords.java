@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -34,7 +35,8 @@ import tessera.protocol.Wire;
  * </pre>
  *
  * <p>If two controllers have the disks that the roster names, a dead witness is awaited for ten
- * seconds. Otherwise every witness is awaited, however long that takes, and so is some worker.
+ * seconds. Otherwise every witness is awaited, however long that takes, and so is some worker. Only
+ * an operator can say that one is gone.
  */
 public final class WitnessRecords {
   private static final Logger LOG = LoggerFactory.getLogger(WitnessRecords.class);
@@ -43,16 +45,19 @@ public final class WitnessRecords {
   /** After each worker's answer, for a witness that joined since this store was written. */
   private static final int UNLISTED_TICKS = 5 * Ticks.PER_SECOND;
 
+  /** Is awaited, as if it were a name, while any worker could be a witness. */
+  private static final String UNLISTED = "unlisted-workers";
+
   private static final int KEYS_AT_ONCE = 500;
 
   private final MetadataStore store;
   private final Supplier<List<Heartbeat>> workers;
   private final Supplier<Map<String, Long>> disks;
+  private final Predicate<String> drained;
   private final Consumer<Map<String, byte[]>> onGathered;
   private final Entries own;
   private final CopySearch search;
   private final Set<MetadataVersion> everSeen = new HashSet<>();
-  private String awaited = "";
   private long answers;
   private int answeredTick;
   private int ticks;
@@ -61,7 +66,8 @@ public final class WitnessRecords {
   /**
    * Prepares the search.
    *
-   * @param disks the id that each voting controller's disk had under format 8, by address
+   * @param disks the id of each voting controller's disk, by address
+   * @param drained whether an operator has said that a worker's disk is gone
    * @param onGathered takes the store's entries, once they lack nothing
    */
   public WitnessRecords(
@@ -69,7 +75,9 @@ public final class WitnessRecords {
       RequestClient requests,
       Supplier<List<Heartbeat>> workers,
       Supplier<Map<String, Long>> disks,
+      Predicate<String> drained,
       Consumer<Map<String, byte[]>> onGathered) {
+    this.drained = drained;
     this.store = store;
     this.workers = workers;
     this.disks = disks;
@@ -90,14 +98,10 @@ public final class WitnessRecords {
     return first.delete(Roster.KEY);
   }
 
-  /** What holds the controller up, in words that follow its name; or empty. */
-  public String problem() {
-    return awaited;
-  }
-
-  public void tick() {
+  /** Returns the names of the workers that are awaited. */
+  public List<String> tick() {
     if (!searching) {
-      return;
+      return List.of();
     }
     ticks++;
     List<Heartbeat> live = workers.get();
@@ -112,30 +116,21 @@ public final class WitnessRecords {
     List<String> unheard =
         search.latest().roster().witnesses().stream()
             .map(Witness::name)
-            .filter(name -> !search.hasAnswerFrom(name))
+            .filter(name -> !search.hasAnswerFrom(name) && !drained.test(name))
             .toList();
     if (!unheard.isEmpty() && (suspect || ticks < PATIENCE_TICKS)) {
-      await(behind, String.join(", ", unheard));
-    } else if (behind || (suspect && answers == 0) || search.latest().roster().partial()) {
-      await(behind, "more workers");
-    } else if ((suspect && ticks - answeredTick < UNLISTED_TICKS)
-        || live.stream().anyMatch(worker -> search.isFetchingFrom(worker.worker()))) {
-      awaited = "";
-    } else {
-      awaited = "";
+      return unheard;
+    }
+    if (search.latest().roster().partial()
+        || ((behind || (suspect && answers == 0)) && !drained.test(UNLISTED))) {
+      return List.of(UNLISTED);
+    }
+    if ((!suspect || ticks - answeredTick >= UNLISTED_TICKS)
+        && live.stream().noneMatch(worker -> search.isFetchingFrom(worker.worker()))) {
       searching = false;
       search.holder().ifPresentOrElse(this::adopt, () -> onGathered.accept(own.byKey()));
     }
-  }
-
-  private void await(boolean behind, String names) {
-    String reason =
-        "waits for %s, which may hold records of the earlier release that the controllers have lost%s. Start every worker that still has its disk, named here or not. Only then, if a worker is gone for good, start one with its --name and an empty state directory"
-            .formatted(names, behind ? ": a worker has seen a later record" : "");
-    if (ticks >= 3 * Ticks.PER_SECOND && !reason.equals(awaited)) {
-      awaited = reason;
-      LOG.warn("this controller {}", reason);
-    }
+    return List.of();
   }
 
   /**

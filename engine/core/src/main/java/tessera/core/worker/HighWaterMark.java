@@ -3,8 +3,10 @@ package tessera.core.worker;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -19,11 +21,13 @@ import tessera.protocol.Wire;
 
 /**
  * The latest version of the metadata store that a worker has seen, kept on its disk. With it the
- * worker ignores a deposed leader, and a leader learns that its store has been rolled back. Runs on
- * the event loop.
+ * worker ignores a deposed leader, and a leader learns that its store has been rolled back. The
+ * disk's id is kept beside it, as the name of an empty file, which has no content to damage. Runs
+ * on the event loop.
  */
 public final class HighWaterMark {
   private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
+  private static final String DISK = "disk=";
   private static final int WRITE_INTERVAL_TICKS = Ticks.PER_SECOND;
 
   /** The version and a checksum of it. */
@@ -35,6 +39,7 @@ public final class HighWaterMark {
   }
 
   private final FileStore files;
+  private final String stateDirectory;
   private final String location;
   private final Scope scope;
   private final Runnable onProblem;
@@ -44,9 +49,17 @@ public final class HighWaterMark {
   private boolean writing;
   private int restingTicks;
   private volatile String writeProblem = "";
+  private volatile long disk;
+  private volatile boolean diskIsSaved;
 
-  /** {@code onProblem} runs when writes begin to fail. */
-  public HighWaterMark(Environment environment, String stateDirectory, Runnable onProblem) {
+  /**
+   * {@code newDisk} becomes the disk's id if it has none. {@code onProblem} runs when writes begin
+   * to fail.
+   */
+  public HighWaterMark(
+      Environment environment, String stateDirectory, long newDisk, Runnable onProblem) {
+    this.stateDirectory = stateDirectory;
+    disk = newDisk;
     this.onProblem = onProblem;
     files = environment.files();
     location = stateDirectory + "/mark";
@@ -60,6 +73,7 @@ public final class HighWaterMark {
     scope.start(
         "mark",
         () -> {
+          findDisk();
           try {
             Stored stored = Wire.decode(Stored.class, files.read(location, 0, 64));
             if (stored.check == Stored.checkOf(stored.version)) {
@@ -70,6 +84,24 @@ public final class HighWaterMark {
           }
         },
         then);
+  }
+
+  private void findDisk() {
+    try {
+      Optional<String> found =
+          files.list(stateDirectory).stream()
+              .map(FileStore.Entry::name)
+              .filter(name -> name.matches(DISK + "[0-9a-f]{16}"))
+              .min(String::compareTo);
+      found.ifPresent(name -> disk = HexFormat.fromHexDigitsToLong(name.substring(DISK.length())));
+      diskIsSaved = found.isPresent();
+    } catch (IOException e) {
+      LOG.warn("cannot list {}, so it counts as a new disk: {}", stateDirectory, e.toString());
+    }
+  }
+
+  public long disk() {
+    return disk;
   }
 
   public MetadataVersion seen() {
@@ -123,6 +155,11 @@ public final class HighWaterMark {
         "mark",
         () -> {
           try {
+            if (!diskIsSaved) {
+              files.write(
+                  stateDirectory + "/" + DISK + HexFormat.of().toHexDigits(disk), new byte[0]);
+              diskIsSaved = true;
+            }
             files.write(
                 location + ".new",
                 Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));

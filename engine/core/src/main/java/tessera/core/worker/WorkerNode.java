@@ -56,7 +56,12 @@ public final class WorkerNode {
     copier =
         new FileCopier(environment.scheduler(), store, settings.member().name(), this::heartbeat);
     tables = new ShardServer(environment.scheduler(), store);
-    highWaterMark = new HighWaterMark(environment, settings.stateDirectory(), this::heartbeat);
+    highWaterMark =
+        new HighWaterMark(
+            environment,
+            settings.stateDirectory(),
+            settings.member().incarnation(),
+            this::heartbeat);
     formerCopies = new WitnessFiles(environment, settings.stateDirectory());
     log = new LogFile(environment, settings.stateDirectory());
     Network outbound = environment.network().withoutAddress();
@@ -105,6 +110,7 @@ public final class WorkerNode {
             settings.stateDirectory(),
             executors.processes(),
             highWaterMark.seen(),
+            highWaterMark.disk(),
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
             store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem(),

@@ -77,6 +77,7 @@ class BrokenPathsTest {
             "",
             processes,
             new Message.MetadataVersion(1, 1, 1),
+            0,
             List.of(progress),
             List.of(),
             "",

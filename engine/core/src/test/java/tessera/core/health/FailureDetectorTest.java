@@ -77,6 +77,7 @@ class FailureDetectorTest {
         "",
         Processes.NONE,
         new Message.MetadataVersion(1, 1, 1),
+        0,
         List.of(),
         List.of(),
         "",

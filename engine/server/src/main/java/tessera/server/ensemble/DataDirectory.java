@@ -53,6 +53,7 @@ final class DataDirectory {
   private final Path path;
   final Path files;
   final Branches branches;
+  final DiskId disk;
 
   /** While this exists, the files that a leader's snapshot replaces go here. */
   private final Path leaving;
@@ -71,6 +72,7 @@ final class DataDirectory {
     files = path.resolve("version-2");
     leaving = path.resolve("leaving");
     branches = new Branches(path);
+    disk = new DiskId(files);
   }
 
   FileTxnSnapLog open() throws IOException {
@@ -78,6 +80,7 @@ final class DataDirectory {
     DurableFiles.sync(path);
     DurableFiles.sync(state);
     install();
+    disk.load();
     return new FileTxnSnapLog(path.toFile(), path.toFile()) {
       @Override
       public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean forced)
@@ -110,6 +113,8 @@ final class DataDirectory {
   private void keepUnlessIncludedIn(DataTree received) throws IOException {
     var ancestry = new Ancestry(key -> TreeEntries.read(received, key));
     if (startedAt.filter(version -> !ancestry.includes(version)).isPresent()) {
+      // It can no longer vouch for what it has acknowledged.
+      disk.renew();
       Files.createDirectories(leaving);
       DurableFiles.sync(path);
     }

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +24,6 @@ import tessera.protocol.spi.Scheduler;
 import tessera.server.metadata.Ensemble;
 import tessera.server.metadata.Session;
 import tessera.server.metadata.TreeEntries;
-import tessera.server.upgrade.FormerDisk;
 
 /**
  * Keeps this controller's ZooKeeper server running. Where ZooKeeper would end the process, as on a
@@ -40,7 +41,6 @@ public final class EmbeddedEnsemble implements Ensemble {
   private final DataDirectory data;
   private final VoteGuard guard;
   private volatile Acknowledgements acknowledgements;
-  private volatile long formerDisk;
   private volatile @Nullable EnsembleMember member;
   private volatile boolean exitRequested;
 
@@ -53,6 +53,7 @@ public final class EmbeddedEnsemble implements Ensemble {
     this.listenHost = listenHost;
     data = new DataDirectory(state);
     guard = new VoteGuard(id, cluster.ports().size());
+    guard.disk = data.disk::get;
     acknowledgements = new Acknowledgements(cluster.ports().size());
   }
 
@@ -151,8 +152,10 @@ public final class EmbeddedEnsemble implements Ensemble {
   }
 
   @Override
-  public long formerDisk() {
-    return formerDisk;
+  public Map<String, Long> disks() {
+    Map<String, Long> disks = new TreeMap<>();
+    guard.servingDisks().forEach((each, disk) -> disks.put(controllers().get(each), disk));
+    return disks;
   }
 
   @Override
@@ -201,7 +204,6 @@ public final class EmbeddedEnsemble implements Ensemble {
             ? new StandaloneMember()
             : new QuorumMember(id, ports, listenHost, guard, acknowledgements);
     try {
-      formerDisk = FormerDisk.idIn(data.files);
       started.begin(data);
       member = started;
       while (!exitRequested && !guard.mustStop() && started.tend()) {

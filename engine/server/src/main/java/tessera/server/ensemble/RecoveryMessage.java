@@ -38,6 +38,7 @@ final class RecoveryMessage {
    * @param planned how many the member's cluster directory names
    * @param insisting whether it counts no write as done on two disks; see {@link Growth}
    * @param memberState empty if the member cannot read its disk
+   * @param disk its {@link DiskId}
    * @param held where the asker's quorum constraint starts, if the member holds one
    * @param lacks a version that the member's history is known to lack
    * @param supplies whether it has the one that the asker lacks
@@ -48,6 +49,7 @@ final class RecoveryMessage {
       int planned,
       boolean insisting,
       Optional<MemberState> memberState,
+      long disk,
       Optional<LogPosition> held,
       Optional<MetadataVersion> lacks,
       boolean supplies) {}

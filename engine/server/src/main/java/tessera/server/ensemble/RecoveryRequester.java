@@ -177,6 +177,7 @@ final class RecoveryRequester {
           // Until its own disk is read, this member cannot tell whether the other must give way.
           if (answer.lacks().isEmpty() || (guard.memberState().isPresent() && !givesWay)) {
             guard.hear(id, answer.memberState().orElseThrow());
+            guard.hearOfDisk(id, answer.disk());
           }
         }
       }

@@ -55,6 +55,7 @@ final class RecoveryResponder implements Network.Receiver {
           guard.planned,
           guard.insisting || guard.members() > 3,
           guard.memberState().filter(_ -> !guard.diskHung),
+          guard.disk.getAsLong(),
           Optional.ofNullable(constraints.get(asker)),
           guard.ancestry.lacks(),
           request.lacks().filter(guard.ancestry::supplies).isPresent());

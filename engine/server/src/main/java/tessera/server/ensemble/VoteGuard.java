@@ -41,6 +41,7 @@ final class VoteGuard {
   private final int self;
   private int members;
   private final Map<Integer, MemberState> heard = new TreeMap<>();
+  private final Map<Integer, Long> disks = new TreeMap<>();
   private long restarts;
   private boolean outgrown;
   private @Nullable MemberState own;
@@ -50,6 +51,9 @@ final class VoteGuard {
 
   /** Of this member's history, once it has a state. */
   volatile Ancestry ancestry = Ancestry.NONE;
+
+  /** Gives this member's {@link DiskId}. */
+  volatile LongSupplier disk = () -> 0;
 
   /** The member then tells nobody its state, so that the others take it for absent. */
   volatile boolean diskHung;
@@ -117,6 +121,30 @@ final class VoteGuard {
   synchronized void hear(int member, MemberState memberState) {
     heard.put(member, memberState);
     notifyAll();
+  }
+
+  synchronized void hearOfDisk(int member, long id) {
+    disks.put(member, id);
+  }
+
+  /**
+   * This member's disk, and those of the members that serve in its epoch. What another said before
+   * it joined is of no use, since joining may have replaced its history.
+   */
+  synchronized Map<Integer, Long> servingDisks() {
+    Map<Integer, Long> serving = new TreeMap<>(disks);
+    serving.keySet().removeIf(member -> !servesWith(member));
+    serving.put(self, disk.getAsLong());
+    return serving;
+  }
+
+  private boolean servesWith(int member) {
+    MemberState theirs = heard.get(member);
+    return own != null
+        && theirs != null
+        && own.serving()
+        && theirs.serving()
+        && own.promisedEpoch() == theirs.promisedEpoch();
   }
 
   /** An answer counts only if this has not changed since it was asked for. */
@@ -238,12 +266,7 @@ final class VoteGuard {
 
   /** Makes a quorum constraint, if this member and the partner are the ones serving together. */
   synchronized void constrainTo(int partner) {
-    MemberState theirs = heard.get(partner);
-    if (members != 3
-        || constraint != null
-        || own == null
-        || theirs == null
-        || !(own.serving() && theirs.serving() && own.promisedEpoch() == theirs.promisedEpoch())) {
+    if (members != 3 || constraint != null || own == null || !servesWith(partner)) {
       return;
     }
     long epoch = own.promisedEpoch();

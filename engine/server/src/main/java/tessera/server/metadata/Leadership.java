@@ -2,6 +2,7 @@ package tessera.server.metadata;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import org.apache.zookeeper.Op;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.metadata.KnownDisks;
 import tessera.core.spi.MetadataStore;
 import tessera.protocol.spi.Scheduler;
 
@@ -22,7 +24,8 @@ import tessera.protocol.spi.Scheduler;
  *    ^------- a later term, another controller is elected, or the role is long unknown ------------'
  * </pre>
  *
- * A term outlasts lost connections, and elections that this controller wins again.
+ * A term outlasts lost connections, and elections that this controller wins again with a majority
+ * of the disks that it had before. Other disks may have lost a later term.
  */
 public final class Leadership {
   private static final Logger LOG = LoggerFactory.getLogger(Leadership.class);
@@ -37,6 +40,7 @@ public final class Leadership {
   private final ZnodeLayout layout;
   private final Scheduler scheduler;
   private final Candidate candidate;
+  private final Map<String, Long> disks = new HashMap<>();
   private @Nullable Session session;
   private String lastProblem = "";
 
@@ -134,12 +138,13 @@ public final class Leadership {
   /** Repeats a request until it succeeds, or this controller should no longer lead. */
   private void persist(Request request) throws Fence.Superseded, InterruptedException {
     for (long unknown = 0; unknown < LONGEST_UNKNOWN_ROLE.dividedBy(RETRY); Thread.sleep(RETRY)) {
-      switch (ensemble.role()) {
+      switch (roleInTerm()) {
         case FOLLOWER -> throw new Fence.Superseded();
         case UNKNOWN -> unknown++;
         case LEADER -> {
           try {
             request.run(session());
+            disks.putAll(ensemble.disks());
             lastProblem = "";
             return;
           } catch (KeeperException.ConnectionLossException
@@ -156,6 +161,16 @@ public final class Leadership {
       }
     }
     throw new Fence.Superseded();
+  }
+
+  private Ensemble.Role roleInTerm() {
+    Ensemble.Role role = ensemble.role();
+    boolean inDoubt =
+        role == Ensemble.Role.LEADER
+            && session == null
+            && new KnownDisks(disks, Map.of())
+                .mayLackWrites(ensemble.disks(), ensemble.controllers().size());
+    return inDoubt ? Ensemble.Role.UNKNOWN : role;
   }
 
   private Session session() throws IOException {

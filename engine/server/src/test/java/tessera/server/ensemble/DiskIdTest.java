@@ -1,4 +1,4 @@
-package tessera.server.upgrade;
+package tessera.server.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.net.cluster.DurableFiles;
 
-class FormerDiskTest {
+class DiskIdTest {
   @TempDir Path files;
   private Path id;
 
@@ -23,32 +23,46 @@ class FormerDiskTest {
         files.resolve("disk-id-inode"),
         Files.getAttribute(id, "unix:ino") + " " + Files.getAttribute(id, "unix:ctime"));
     Files.createFile(files.resolve("snapshot.0"));
-    assertThat(FormerDisk.idIn(files)).isEqualTo(-77);
+    assertThat(load()).isEqualTo(-77);
   }
 
   @Test
-  void diskWithoutASnapshotHasNoId() throws IOException {
+  void diskWithoutASnapshotGetsANewId() throws IOException {
     Files.delete(files.resolve("snapshot.0"));
 
-    assertThat(FormerDisk.idIn(files)).isZero();
+    assertThat(load()).isNotEqualTo(-77);
   }
 
   @Test
-  void filesThatWerePutBackFromABackupHaveNoId() throws IOException {
+  void filesThatWerePutBackFromABackupGetANewId() throws IOException {
     Path copy = Files.copy(id, files.resolve("copy"), StandardCopyOption.COPY_ATTRIBUTES);
     Files.move(copy, id, StandardCopyOption.REPLACE_EXISTING);
 
-    assertThat(FormerDisk.idIn(files)).isZero();
+    assertThat(load()).isNotEqualTo(-77);
   }
 
   @Test
-  void filesThatWereWrittenOverFromABackupHaveNoId() throws IOException {
+  void filesThatWereWrittenOverFromABackupGetANewId() throws IOException {
     Object changed = Files.getAttribute(id, "unix:ctime");
     // The file system's clock may be coarse.
     while (changed.equals(Files.getAttribute(id, "unix:ctime"))) {
       Files.write(id, Files.readAllBytes(id));
     }
 
-    assertThat(FormerDisk.idIn(files)).isZero();
+    assertThat(load()).isNotEqualTo(-77);
+  }
+
+  @Test
+  void newIdOutlastsARestart() throws IOException {
+    Files.delete(id);
+    long first = load();
+
+    assertThat(load()).isEqualTo(first).isNotEqualTo(-77);
+  }
+
+  private long load() throws IOException {
+    DiskId disk = new DiskId(files);
+    disk.load();
+    return disk.get();
   }
 }

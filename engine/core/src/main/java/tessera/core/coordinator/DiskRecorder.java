@@ -1,0 +1,46 @@
+package tessera.core.coordinator;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import tessera.core.metadata.KnownDisks;
+import tessera.core.metadata.Term;
+import tessera.core.task.Ticks;
+import tessera.protocol.Message.Heartbeat;
+
+/** Keeps the {@link KnownDisks} up to date during a term. Runs on the event loop. */
+final class DiskRecorder {
+  /** A worker that has been away for longer is not awaited. Most such are gone for good. */
+  private static final int FORGOTTEN_TICKS = 60 * Ticks.PER_SECOND;
+
+  private final Term term;
+  private final Map<Long, Integer> absentTicks = new TreeMap<>();
+  private KnownDisks recorded;
+  private boolean writing;
+
+  DiskRecorder(Term term, KnownDisks recorded) {
+    this.term = term;
+    this.recorded = recorded;
+  }
+
+  void tick(Map<String, Long> voting, List<Heartbeat> heard) {
+    // A leader that hears nobody learns nothing about any one worker.
+    if (!heard.isEmpty()) {
+      absentTicks.keySet().retainAll(recorded.workers().keySet());
+      recorded.workers().keySet().forEach(disk -> absentTicks.merge(disk, 1, Integer::sum));
+      heard.forEach(each -> absentTicks.remove(each.disk()));
+    }
+    List<Long> gone =
+        absentTicks.entrySet().stream()
+            .filter(each -> each.getValue() > FORGOTTEN_TICKS)
+            .map(Map.Entry::getKey)
+            .toList();
+    KnownDisks next = recorded.withoutWorkers(gone).with(voting, heard);
+    if (!writing && !term.isOver() && !next.equals(recorded)) {
+      recorded = next;
+      writing = true;
+      term.write(
+          new Term.Changes().put(KnownDisks.KEY, KnownDisks.class, next), () -> writing = false);
+    }
+  }
+}

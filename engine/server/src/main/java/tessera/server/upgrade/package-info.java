@@ -1,2 +1,0 @@
-/** Reads what earlier releases left in a node's state directory. */
-package tessera.server.upgrade;
