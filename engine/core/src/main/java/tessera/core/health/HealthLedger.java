@@ -70,8 +70,8 @@ public final class HealthLedger {
   /** One sample of a disk varies widely with its mix of requests, so the median is of averages. */
   private static final double DISK_AVERAGE_DECAY = 0.97;
 
-  /** Added to the work in those averages, so that a few stray small writes do not set them. */
-  private static final double DISK_PRIOR_MIB = 8;
+  /** The least work in those averages, so that a few stray small writes do not set them. */
+  private static final double LEAST_DISK_MIB = 8;
 
   private static final class Machine {
     final Member worker;
@@ -122,7 +122,8 @@ public final class HealthLedger {
       }
       recentDiskSeconds = DISK_AVERAGE_DECAY * recentDiskSeconds + latest.diskSeconds();
       recentDiskMib = DISK_AVERAGE_DECAY * recentDiskMib + latest.diskMib();
-      usualCost[Resource.DISK.ordinal()] = recentDiskSeconds / (recentDiskMib + DISK_PRIOR_MIB);
+      usualCost[Resource.DISK.ordinal()] =
+          recentDiskSeconds / Math.max(recentDiskMib, LEAST_DISK_MIB);
     }
   }
 
