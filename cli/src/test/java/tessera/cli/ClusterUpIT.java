@@ -25,6 +25,8 @@ class ClusterUpIT {
 
   @BeforeAll
   static void up() throws IOException {
+    // By default there are three controllers.
+    Command.start(work, "cluster", "up", "cluster", "--workers", 3, "--threads", 1).succeeds();
     cluster = new TestCluster(work, 3, 3);
     cluster.start("run", "counters", "--detach").succeeds();
   }
@@ -66,6 +68,14 @@ class ClusterUpIT {
     Command.start(work, "cluster", "down", "cluster").succeeds();
     Path state = work.resolve("cluster/worker-1");
     Files.createSymbolicLink(state, Files.move(state, work.resolve("other-disk")));
+    comesBackWhole();
+  }
+
+  @Test
+  void afterAControllersDiskIsLost() throws IOException {
+    add();
+    Command.start(work, "cluster", "down", "cluster").succeeds();
+    Files.move(work.resolve("cluster/controller-0"), work.resolve("lost"));
     comesBackWhole();
   }
 

@@ -24,8 +24,11 @@ import tessera.protocol.Status;
       "For a DIR that was used before, starts whichever processes are missing, with their saved"
           + " state. Its jobs then go on."
     },
-    footer = {"%nExample:", "  tessera cluster up mine --workers 4 --controllers 3"})
+    footer = {"%nExample:", "  tessera cluster up mine --workers 4 --controllers 5"})
 final class UpCommand implements Action {
+  /** The fewest whose records survive a lost disk. Nothing else can be read without those. */
+  private static final int DEFAULT_CONTROLLERS = 3;
+
   @Parameters(paramLabel = "DIR", description = "Holds credentials, state and logs.")
   Path directory;
 
@@ -44,7 +47,8 @@ final class UpCommand implements Action {
   @Option(
       names = "--controllers",
       paramLabel = "C",
-      description = "1, 3 or 5. Default: 1. Three go on without one, and five without two.")
+      description =
+          "1, 3 or 5. Default: 3. Three go on without one, and five without two. One survives no lost disk.")
   int controllers;
 
   // As for init: see InitCommand, and journal/decisions/leadership.md.
@@ -81,7 +85,8 @@ final class UpCommand implements Action {
   private ClusterDirectory openOrCreate(Path home) throws IOException {
     if (!ClusterDirectory.exists(home)) {
       ClusterDirectory.requireNew(home);
-      return ClusterDirectory.createLocal(home, Math.max(1, controllers), zookeeper);
+      return ClusterDirectory.createLocal(
+          home, controllers > 0 ? controllers : DEFAULT_CONTROLLERS, zookeeper);
     }
     ClusterDirectory cluster = ClusterDirectory.open(home);
     LocalCluster.requireLocal(cluster);
