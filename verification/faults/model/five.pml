@@ -9,17 +9,23 @@
  * There are two crashes, and a member collects its answers at one instant. With ONE_BY_ONE anything
  * may happen between two answers, and there is one crash. Both at once are too many states.
  *
+ * With CONSTRAINED, member 0 may make a quorum constraint with any two partners. It counts only while
+ * both hold it, so here it ends as soon as one does not. There are two crashes, and no other way to
+ * recover: both ways at once are too many states. Members 2 and 3 are alike, so some pairs are left out.
+ *
  * Only members 0 and 1 are given a guard, for the reason that disks.pml gives.
  */
 #ifndef EPOCHS
 #define EPOCHS 2
 #endif
 /* One crash is enough to show each planted bug, and shows it sooner. */
-#if AS_BUILT || GOAL_NEW_LEADER_AFTER_TWO_CRASHES
+#if AS_BUILT || CONSTRAINED || ONE_VOUCHER || GOAL_NEW_LEADER_AFTER_TWO_CRASHES || GOAL_FOUR_DISKS_HIDE_A_WRITE
 #define CRASHES 2
 #else
 #define CRASHES 1
 #endif
+
+#define MAY_CONSTRAIN (CONSTRAINED || ONE_VOUCHER || UNKEPT_CONSTRAINT || NO_START || GOAL_RESTART_WITH_TWO_DOWN)
 
 #define FORGETFUL 2
 #define NOBODY 5
@@ -48,13 +54,24 @@ Member member[5];
 bool written, confirmed, latestHasWrite;
 byte latestEpoch = 1, crashes;
 
+/* Member 0's constraint: the set of its partners, or 0, and the position at which it starts. */
+byte partners, from;
+
+#ifdef UNKEPT_CONSTRAINT
+#define ALLOWS(m, others) true
+#else
+#define ALLOWS(m, others) ((m) != 0 || partners == 0 || (partners & (others)) != 0)
+#endif
+#define HAS_QUORUM(l) (COUNT(member[l].acks) >= 2 && ALLOWS(l, member[l].acks))
+
 #define SELF member[me]
 #define LEADS(m) (member[m].role == syncing || member[m].role == leading)
 #define SERVES(m) (member[m].role == leading || member[m].role == following)
 #define ACTIVE(m) (LEADS(m) || member[m].role == synced || member[m].role == following)
 #define HOLDS(m) (LEADS(m) -> ALL_OF(member[m].promise) : POSITION(m))
 #define MAY_HOLD(m) (ACTIVE(m) -> ALL_OF(member[m].promise) : POSITION(m))
-#define CONSENTS(m, l) (!member[m].recovering || (member[m].consents && member[m].candidate == (l)))
+#define TRUSTS(m, l) (!member[m].recovering || (member[m].consents && member[m].candidate == (l)))
+#define CONSENTS(m, l) (TRUSTS(m, l) && ((m) == (l) || ALLOWS(m, BIT(l))))
 #define PROMISE_OF(m) MAX(member[m].promise, member[m].promiseHeard)
 
 #ifdef ANY_THREE_ANSWERS
@@ -93,7 +110,7 @@ inline givePromise() {
   SELF.promise = member[other].promise; SELF.role = looking; SELF.leader = NOBODY;
   member[other].acks = member[other].acks | BIT(me);
   if
-  :: COUNT(member[other].acks) == 2 ->
+  :: HAS_QUORUM(other) ->
     member[other].epoch = member[other].promise; member[other].role = syncing; member[other].acks = 0
   :: else
   fi
@@ -140,7 +157,7 @@ proctype candidacy(byte me, a, b) {
 end:
   do
   :: d_step {
-       CONSENTS(me, me) && CONSENTS(a, me) && CONSENTS(b, me) &&
+       CONSENTS(me, me) && CONSENTS(a, me) && CONSENTS(b, me) && ALLOWS(me, BIT(a) | BIT(b)) &&
            PROMISE_OF(me) < EPOCHS && PROMISE_OF(a) < EPOCHS && PROMISE_OF(b) < EPOCHS ->
        join(me, NOBODY, proposing); join(a, me, invited); join(b, me, invited);
        SELF.promise = MAX(SELF.promise, MAX(member[a].promise, member[b].promise)) + 1
@@ -186,7 +203,7 @@ end:
        :: else -> SELF.role = following; catchUp(me)
        fi;
        if
-       :: member[other].role == syncing && COUNT(member[other].acks) == 2 ->
+       :: member[other].role == syncing && HAS_QUORUM(other) ->
          member[other].role = leading; member[other].acks = 0; catchUp(other);
          assert(SELF.epoch != latestEpoch); /* An epoch has one leader, */
          if
@@ -209,7 +226,7 @@ end:
        SELF.role == following && SELF.leader == other && member[other].write && !confirmed ->
        SELF.write = true; member[other].acks = member[other].acks | BIT(me);
        if
-       :: COUNT(member[other].acks) == 2 ->
+       :: HAS_QUORUM(other) ->
          /* A leader that has been replaced confirms only what its successor holds. */
          assert(SELF.epoch == latestEpoch || latestHasWrite);
          confirmed = true; member[other].acks = 0
@@ -221,16 +238,72 @@ end:
 
 #define MAY_CRASH (me < FORGETFUL && crashes < CRASHES)
 
-inline crash() { look(me); forgetAnswers(me); SELF.recovering = true; crashes++ }
+#define UNTOUCHED(m) (member[m].promise == 1 && member[m].epoch == 1 && !member[m].write)
+
+inline crash() {
+#ifndef ONE_VOUCHER
+  if
+  :: partners & BIT(me) -> partners = 0; from = 0
+  :: else
+  fi;
+#endif
+  look(me); forgetAnswers(me); SELF.recovering = true; crashes++
+}
+
+#define SERVED_WITH(m) (!member[m].recovering && member[m].epoch >= SELF.promise)
+#define BOUND (partners == (BIT(a) | BIT(b)))
+#define BEST(l) ((l) == me -> POSITION(me) : HOLDS(l))
+#define COVERS(l) (SELF.recovering && BOUND && BEST(l) >= MAX(from, MAX(POSITION(a), POSITION(b))))
+
+/* A partner that may hold more than the candidate has given up its leader before it answers. */
+inline hearPartner(m, l) {
+  if
+  :: m != l && MAY_HOLD(m) > SELF.holds -> look(m)
+  :: else
+  fi;
+  SELF.promiseHeard = MAX(SELF.promiseHeard, member[m].promise)
+}
+
+inline hearPartners(l) {
+#ifdef GOAL_RESTART_WITH_TWO_DOWN
+  assert(!confirmed);
+#endif
+  startOver(l); SELF.holds = BEST(l); hearPartner(a, l); hearPartner(b, l);
+  SELF.consents = true; SELF.holds = 0
+}
+
+/* Member `me` promises to join no quorum without `a` or `b`, and after a crash asks only those. */
+proctype constraint(byte me, a, b) {
+  byte i;
+end:
+  do
+  :: d_step {
+       partners == 0 && SERVED_WITH(a) && SERVED_WITH(b) &&
+           (SELF.role == leading || (SELF.role == following && (SELF.leader == a || SELF.leader == b))) ->
+       partners = BIT(a) | BIT(b);
+#ifndef NO_START
+       from = (SELF.role == leading -> POSITION(me) : SELF.promise * 4)
+#endif
+     }
+  :: d_step { BOUND -> partners = 0; from = 0 }
+  :: d_step { COVERS(me) -> hearPartners(me) }
+  :: d_step { COVERS(a) -> hearPartners(a) }
+  :: d_step { COVERS(b) -> hearPartners(b) }
+  od
+}
 
 proctype alone(byte me) {
   byte i, other, silent;
 end:
   do
   :: d_step { SELF.role == leading && !written -> SELF.write = true; written = true }
+#ifdef GOAL_FOUR_DISKS_HIDE_A_WRITE
+  /* So after a loss of power no rule can let four go on: their disks are the same without it. */
+  :: assert(!(confirmed && UNTOUCHED(0) && UNTOUCHED(1) && UNTOUCHED(2) && UNTOUCHED(3)))
+#endif
 #if ONE_BY_ONE
   :: d_step { SELF.recovering -> startOver(me) }
-#else
+#elif !MAY_CONSTRAIN
   :: atomic {
        SELF.recovering ->
        select (other : 0 .. 4);
@@ -292,7 +365,13 @@ init {
             if
             :: b != m -> run candidacy(m, a, b)
             :: else
+            fi;
+#if MAY_CONSTRAIN
+            if
+            :: m == 0 && a != 3 && !(a == 1 && b == 3) -> run constraint(m, a, b)
+            :: else
             fi
+#endif
           }
         :: else
         fi

@@ -153,6 +153,17 @@ class ControllersIT {
       eventually().until(() -> fourth.err().contains("of ids [0, 1, 2]"));
       assertThat(client.status().controllers()).hasSize(3);
 
+      Status.ControllerInfo third = client.status().controllers().getLast();
+      ProcessHandle process = ProcessHandle.of(third.pid()).orElseThrow();
+      process.destroyForcibly();
+      process.onExit().join();
+      runController(2);
+      eventually()
+          .until(
+              () ->
+                  client.status().controllers().stream()
+                      .anyMatch(each -> each.id().equals(third.id()) && each.pid() != third.pid()));
+
       copyList(0);
       copyList(1);
       eventually().until(() -> client.status().controllers().size() == 5);
@@ -166,6 +177,10 @@ class ControllersIT {
   private Command startController(int id) {
     Command.start(work, "cluster", "grant", "all", "--role", "node", "--output", "copy-" + id)
         .succeeds();
+    return runController(id);
+  }
+
+  private Command runController(int id) {
     Path state = work.resolve("state-" + id);
     return Command.start(
         work, "controller", "--cluster", "copy-" + id, "--state", state, "--id", id);

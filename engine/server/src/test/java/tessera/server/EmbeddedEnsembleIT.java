@@ -334,6 +334,24 @@ class EmbeddedEnsembleIT {
   }
 
   @Test
+  void withTwoOfFiveDeadAThirdCanRestartEvenWithAnOldDisk() throws IOException {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 5)) {
+      Member leader = ensemble.leader();
+      Path old = leader.backUp();
+      ensemble.except(leader).subList(2, 4).forEach(Member::kill);
+      leader.write("kept", 10);
+
+      for (Member partner : ensemble.except(leader).subList(0, 2)) {
+        ensemble.await(() -> partner.said("vouching for controller-" + leader.id));
+      }
+      leader.kill();
+      leader.restore(old);
+      leader.start();
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  @Test
   void allMembersRestartUnaidedAndADamagedDiskIsReplaced() throws IOException {
     try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, 3)) {
       ensemble.leader().write("kept", 10);

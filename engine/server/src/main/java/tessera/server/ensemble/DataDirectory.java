@@ -40,6 +40,7 @@ final class DataDirectory {
   private static final int SNAPSHOTS_KEPT = 3;
 
   private static final String DRAFT = "draft";
+  private static final String ONE_OF_THREE = "one-of-three";
   private static final String HISTORY = "{log,snapshot}.*";
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final long ROOM_BYTES = 16 << 20;
@@ -164,6 +165,23 @@ final class DataDirectory {
     if (snapshots.size() > SNAPSHOTS_KEPT && !snapshots.equals(lastPurged)) {
       PurgeTxnLog.purge(path.toFile(), path.toFile(), SNAPSHOTS_KEPT);
       lastPurged = snapshots();
+    }
+  }
+
+  /** Whether the member last ran as one of three. */
+  boolean isOneOfThree() {
+    return Files.exists(path.resolve(ONE_OF_THREE));
+  }
+
+  void setOneOfThree(boolean is) throws IOException {
+    if (!is && Files.deleteIfExists(path.resolve(ONE_OF_THREE))) {
+      DurableFiles.sync(path);
+    } else if (is && !isOneOfThree()) {
+      try {
+        Files.createFile(Files.createDirectories(path).resolve(ONE_OF_THREE));
+      } catch (IOException e) {
+        LOG.debug("a restart as the ensemble grows would wait for all five: {}", e.toString());
+      }
     }
   }
 

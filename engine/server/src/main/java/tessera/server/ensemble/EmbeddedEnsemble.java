@@ -35,7 +35,11 @@ public final class EmbeddedEnsemble implements Ensemble {
   private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
   private static final int FAILURES_OF_A_DAMAGED_DISK = 3;
 
-  private volatile ClusterDirectory cluster;
+  private final ClusterDirectory cluster;
+
+  /** The ensemble's members. The cluster directory names more while it is about to grow. */
+  private volatile List<ControllerPorts> members;
+
   private final int id;
   private final String listenHost;
   private final DataDirectory data;
@@ -52,9 +56,10 @@ public final class EmbeddedEnsemble implements Ensemble {
     this.id = id;
     this.listenHost = listenHost;
     data = new DataDirectory(state);
-    guard = new VoteGuard(id, cluster.ports().size());
+    members = cluster.ports().stream().limit(data.isOneOfThree() ? 3 : 5).toList();
+    guard = new VoteGuard(id, members.size());
     guard.disk = data.disk::get;
-    acknowledgements = new Acknowledgements(cluster.ports().size());
+    acknowledgements = new Acknowledgements(members.size());
   }
 
   /** Starts the server in the background. */
@@ -79,9 +84,9 @@ public final class EmbeddedEnsemble implements Ensemble {
     Address address = cluster.ports().get(id).recovery();
     network.listen(address.withHost(listenHost), address.host());
     network.accept(new RecoveryResponder(guard));
-    var requester = new RecoveryRequester(id, cluster.ports(), guard, scheduler, network);
+    var requester = new RecoveryRequester(id, members, guard, scheduler, network);
     scheduler.post(requester::tick);
-    if (cluster.ports().size() == 3) {
+    if (members.size() == 3) {
       scheduler.post(
           new Growth(cluster, scheduler, requester, this::insist, this::changeOver)
               ::watchDirectory);
@@ -97,7 +102,7 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   private void changeOver(ClusterDirectory grown) {
     synchronized (guard) {
-      cluster = grown;
+      members = grown.ports();
       guard.outgrow();
     }
   }
@@ -148,7 +153,7 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   @Override
   public List<String> controllers() {
-    return cluster.controllers();
+    return members.stream().map(each -> each.rpc().toString()).toList();
   }
 
   @Override
@@ -193,7 +198,8 @@ public final class EmbeddedEnsemble implements Ensemble {
     exitRequested = false;
     unreadable = false;
     giveWayIfSuperseded();
-    List<ControllerPorts> ports = cluster.ports();
+    List<ControllerPorts> ports = members;
+    data.setOneOfThree(ports.size() == 3);
     if (ports.size() != guard.members()) {
       LOG.info("ZooKeeper starts again, as one of {}", ports.size());
       guard.growTo(ports.size());

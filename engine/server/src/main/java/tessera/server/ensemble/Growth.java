@@ -25,7 +25,8 @@ import tessera.protocol.spi.Scheduler;
  * <p>The last step restarts ZooKeeper's server. A member's {@link VoteGuard} hears only members of
  * an ensemble of its own size. So the five elect nobody until all have changed over, and then one
  * who has all that the three had. They wait for all to plan only so that the three do not stop for
- * two that have not been started.
+ * two that have not been started. For the same reason, a member that restarts is one of three again
+ * until it has changed over.
  */
 final class Growth {
   private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
@@ -58,10 +59,9 @@ final class Growth {
     try {
       ClusterDirectory now = ClusterDirectory.open(cluster.path());
       List<ControllerPorts> ports = now.ports();
-      int before = cluster.ports().size();
       if (now.id().equals(cluster.id())
-          && ports.size() > before
-          && ports.subList(0, before).equals(cluster.ports())) {
+          && ports.size() > 3
+          && ports.subList(0, 3).equals(cluster.ports().subList(0, 3))) {
         LOG.info("the controllers become {} once all of those answer", now.controllers());
         scheduler.post(() -> awaitAll(now));
         return;
@@ -77,7 +77,7 @@ final class Growth {
     if (requester.allPlanTheSame()) {
       insist.run();
     }
-    if (requester.allInsist()) {
+    if (requester.allInsist() || requester.hasGrown()) {
       changeOver.accept(grown);
     } else {
       scheduler.schedule(PERIOD, () -> awaitAll(grown));

@@ -467,7 +467,7 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     }
   }
 
-  /** A majority, which includes the partner while a quorum constraint lasts. */
+  /** A majority, which includes a partner while a quorum constraint lasts. */
   private final class ConstrainedMajority extends QuorumMaj {
     ConstrainedMajority(Map<Long, QuorumServer> servers) {
       super(servers);
@@ -479,7 +479,11 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
       return super.containsQuorum(members)
           && (leaving == null || !leaving.equals(leader))
           && guard.constraint().stream()
-              .allMatch(given -> members.contains((long) given.partner()));
+              .allMatch(
+                  given ->
+                      given.partners().stream()
+                          .map(Integer::longValue)
+                          .anyMatch(members::contains));
     }
   }
 }

@@ -5,6 +5,7 @@ import java.util.Optional;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Wire;
 import tessera.protocol.spi.Network;
+import tessera.server.ensemble.VoteGuard.QuorumConstraint;
 
 /** The messages by which a restarted member learns the others' states; see {@link VoteGuard}. */
 final class RecoveryMessage {
@@ -28,7 +29,7 @@ final class RecoveryMessage {
       int asker,
       ConstraintAction action,
       long token,
-      LogPosition from,
+      Optional<QuorumConstraint> constraint,
       Optional<MetadataVersion> lacks) {}
 
   /**
@@ -39,7 +40,7 @@ final class RecoveryMessage {
    * @param insisting whether it counts no write as done on two disks; see {@link Growth}
    * @param memberState empty if the member cannot read its disk
    * @param disk its {@link DiskId}
-   * @param held where the asker's quorum constraint starts, if the member holds one
+   * @param held the asker's quorum constraint, if the member holds one
    * @param lacks a version that the member's history is known to lack
    * @param supplies whether it has the one that the asker lacks
    */
@@ -50,7 +51,7 @@ final class RecoveryMessage {
       boolean insisting,
       Optional<MemberState> memberState,
       long disk,
-      Optional<LogPosition> held,
+      Optional<QuorumConstraint> held,
       Optional<MetadataVersion> lacks,
       boolean supplies) {}
 

@@ -5,17 +5,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.net.cluster.ControllerPorts;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Scheduler;
 import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
-import tessera.server.ensemble.VoteGuard.QuorumConstraint;
 
 /**
- * Polls the other members for their states, and passes those to the {@link VoteGuard}. While one of
- * three members is gone, it also has the remaining partner hold a quorum constraint. Timing decides
+ * Polls the other members for their states, and passes those to the {@link VoteGuard}. While only a
+ * bare majority is left, it also has the others of that hold a quorum constraint. Timing decides
  * only when a constraint is made, never whether it is safe. Runs on the event loop, which must also
  * be the network's only thread.
  */
@@ -41,6 +41,7 @@ final class RecoveryRequester {
   private final Network network;
   private final List<Other> others = new ArrayList<>();
   private int known;
+  private boolean grown;
 
   RecoveryRequester(
       int self,
@@ -73,23 +74,28 @@ final class RecoveryRequester {
     return allPlanTheSame() && others.stream().allMatch(other -> other.insisting);
   }
 
+  /** Whether another member has been seen to serve as one of five. */
+  boolean hasGrown() {
+    return grown;
+  }
+
   void tick() {
     others.forEach(Other::tick);
     scheduler.schedule(PERIOD, this::tick);
   }
 
-  private ConstraintAction actionFor(Other partner) {
-    if (guard.members() != 3 || partner.id >= 3) {
-      return ConstraintAction.NOTHING;
-    }
-    Other third = others.get(1 - others.indexOf(partner));
-    if (third.gone()) {
-      guard.constrainTo(partner.id);
-    }
-    if (guard.constraint().filter(constraint -> constraint.partner() == partner.id).isEmpty()) {
-      return ConstraintAction.NOTHING;
-    }
-    return third.answering ? ConstraintAction.RELEASE : ConstraintAction.HOLD;
+  private ConstraintAction actionFor(Other asked) {
+    guard.constrainTo(membersThat(other -> !other.gone()));
+    return guard.actionFor(asked.id, membersThat(other -> other.answering));
+  }
+
+  private List<Integer> membersThat(Predicate<Other> condition) {
+    int members = guard.members();
+    return others.stream()
+        .filter(condition)
+        .map(other -> other.id)
+        .filter(id -> id < members)
+        .toList();
   }
 
   private boolean olderThan(Duration age, long nanos) {
@@ -136,9 +142,11 @@ final class RecoveryRequester {
         connection = network.connect(address, this);
       }
       if (asked == null) {
-        ConstraintAction action = actionFor(this);
-        LogPosition from = guard.constraint().map(QuorumConstraint::from).orElse(LogPosition.START);
-        asked = new RecoveryMessage.Request(self, action, token, from, guard.ancestry.lacks());
+        synchronized (guard) {
+          asked =
+              new RecoveryMessage.Request(
+                  self, actionFor(this), token, guard.constraint(), guard.ancestry.lacks());
+        }
         askedNanos = scheduler.nowNanos();
         restartsWhenAsked = guard.restarts();
         RecoveryMessage.send(connection, RecoveryMessage.Request.class, asked);
@@ -151,7 +159,7 @@ final class RecoveryRequester {
     public void received(Network.Connection from, ByteBuffer frame) {
       RecoveryMessage.Reply answer = RecoveryMessage.decode(RecoveryMessage.Reply.class, frame);
       if (asked != null && asked.action() == ConstraintAction.RELEASE) {
-        guard.released();
+        guard.released(id);
       }
       Optional<MetadataVersion> lacked = asked == null ? Optional.empty() : asked.lacks();
       asked = null;
@@ -159,14 +167,12 @@ final class RecoveryRequester {
       refusing = false;
       planned = answer.memberState().isPresent() ? answer.planned() : 0;
       insisting = answer.insisting();
+      grown |=
+          answer.members() > 3 && answer.memberState().filter(MemberState::serving).isPresent();
       synchronized (guard) {
         answering = answer.memberState().isPresent() && answer.members() == guard.members();
         diskless = !answering;
         boolean givesWay = answer.lacks().filter(guard.ancestry::supplies).isPresent();
-        answer
-            .held()
-            .filter(_ -> !givesWay)
-            .ifPresent(position -> guard.inherit(new QuorumConstraint(id, position)));
         if (answering) {
           heardNanos = scheduler.nowNanos();
         }
@@ -174,8 +180,10 @@ final class RecoveryRequester {
           if (answer.supplies() && lacked.equals(guard.ancestry.lacks())) {
             lacked.ifPresent(guard::supersede);
           }
+          boolean honoured = guard.hearOfHold(id, answer.held().filter(_ -> !givesWay));
           // Until its own disk is read, this member cannot tell whether the other must give way.
-          if (answer.lacks().isEmpty() || (guard.memberState().isPresent() && !givesWay)) {
+          if (honoured
+              && (answer.lacks().isEmpty() || (guard.memberState().isPresent() && !givesWay))) {
             guard.hear(id, answer.memberState().orElseThrow());
             guard.hearOfDisk(id, answer.disk());
           }

@@ -8,6 +8,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.protocol.spi.Network;
+import tessera.server.ensemble.VoteGuard.QuorumConstraint;
 
 /**
  * Tells the other members this member's state, and holds their quorum constraints. Runs on one
@@ -18,7 +19,7 @@ final class RecoveryResponder implements Network.Receiver {
 
   private final VoteGuard guard;
   private final Map<Integer, Long> tokens = new HashMap<>();
-  private final Map<Integer, LogPosition> constraints = new HashMap<>();
+  private final Map<Integer, QuorumConstraint> constraints = new HashMap<>();
 
   RecoveryResponder(VoteGuard guard) {
     this.guard = guard;
@@ -43,8 +44,8 @@ final class RecoveryResponder implements Network.Receiver {
       constraints.remove(asker);
     } else if (request.action() == RecoveryMessage.ConstraintAction.HOLD
         && Long.valueOf(request.token()).equals(expected)) {
-      if (constraints.put(asker, request.from()) == null) {
-        LOG.info("the third controller is gone; vouching for controller-{} if it restarts", asker);
+      if (constraints.put(asker, request.constraint().orElseThrow()) == null) {
+        LOG.info("only a bare majority is left; vouching for controller-{} if it restarts", asker);
       }
     }
     // The state must be one of an ensemble of that size.

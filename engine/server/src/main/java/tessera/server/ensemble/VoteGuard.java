@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.metadata.Ancestry;
 import tessera.protocol.Message.MetadataVersion;
+import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
 
 /**
  * The leader election guard: decides when this ZooKeeper member may count towards a quorum. It
@@ -30,8 +31,7 @@ import tessera.protocol.Message.MetadataVersion;
  * <ul>
  *   <li>from all the others; or
  *   <li>from a majority that is serving without it, which {@link Candidacy} makes safe; or
- *   <li>of three members, from the partner that holds its {@link QuorumConstraint} from before the
- *       restart.
+ *   <li>from every partner of its {@link QuorumConstraint}, each of which still holds that.
  * </ul>
  *
  * {@code verification/faults/model/} checks the rules for three and for five members, and what goes
@@ -74,11 +74,21 @@ final class VoteGuard {
   private volatile @Nullable QuorumConstraint constraint;
 
   /**
-   * A member's promise that, past a log position, it joins no quorum that lacks the partner. While
-   * the third member is away, the partner therefore knows of every write that this member may have
-   * acknowledged. Both keep it in memory only, because either's disk might be rolled back.
+   * Whether the constraint is from before a restart. It may have been broken after one partner let
+   * go of it, so nobody is asked to hold it anew.
    */
-  record QuorumConstraint(int partner, LogPosition from) {}
+  private boolean inherited;
+
+  /** The constraints of this member that others say they hold. */
+  private final Map<Integer, QuorumConstraint> held = new TreeMap<>();
+
+  /**
+   * A member's promise that, past a log position, it joins no quorum without one of the partners,
+   * who make a bare majority with it. While the rest are away, the partners therefore know of every
+   * write that this member may have acknowledged. It counts only while all of them hold it. They
+   * keep it in memory only, because any disk might be rolled back.
+   */
+  record QuorumConstraint(List<Integer> partners, LogPosition from) {}
 
   VoteGuard(int self, int members) {
     this.self = self;
@@ -90,7 +100,7 @@ final class VoteGuard {
     return members;
   }
 
-  /** Is called while the server is stopped. Only three members make constraints. */
+  /** Is called while the server is stopped. */
   synchronized void growTo(int count) {
     members = count;
     outgrown = false;
@@ -105,6 +115,7 @@ final class VoteGuard {
     ancestry = Ancestry.NONE;
     caughtUp = false;
     heard.clear();
+    held.clear();
   }
 
   synchronized void setState(MemberState memberState) {
@@ -231,9 +242,14 @@ final class VoteGuard {
 
   private boolean heardEnough() {
     QuorumConstraint given = constraint;
-    return heard.size() == members - 1
-        || othersServe()
-        || (given != null && heard.containsKey(given.partner()));
+    return needsNoPartners()
+        || (given != null
+            && given.partners().stream()
+                .allMatch(each -> heard.containsKey(each) && given.equals(held.get(each))));
+  }
+
+  private boolean needsNoPartners() {
+    return heard.size() == members - 1 || othersServe();
   }
 
   private boolean leaderHasAll() {
@@ -248,10 +264,10 @@ final class VoteGuard {
                         || elected.holds().reaches(other.getValue().mayHold()));
   }
 
-  /** A leader meets its constraint by counting no quorum that lacks the partner. */
+  /** A leader meets its constraint by counting no quorum without a partner. */
   private boolean meetsConstraint() {
     QuorumConstraint given = constraint;
-    return given == null || leader == self || leader == given.partner();
+    return given == null || leader == self || given.partners().contains(leader);
   }
 
   /** Callable without the lock, from within ZooKeeper's own. */
@@ -264,32 +280,61 @@ final class VoteGuard {
     lastProposed = zxid;
   }
 
-  /** Makes a quorum constraint, if this member and the partner are the ones serving together. */
-  synchronized void constrainTo(int partner) {
-    if (members != 3 || constraint != null || own == null || !servesWith(partner)) {
+  /** Makes a quorum constraint, if this member and the partners serve as a bare majority. */
+  synchronized void constrainTo(List<Integer> partners) {
+    if (partners.size() != members / 2
+        || constraint != null
+        || own == null
+        || !partners.stream().allMatch(this::servesWith)) {
       return;
     }
     long epoch = own.promisedEpoch();
-    if (leader == partner) {
-      constraint = new QuorumConstraint(partner, new LogPosition(epoch, 0));
+    inherited = false;
+    if (partners.contains(leader)) {
+      constraint = new QuorumConstraint(partners, new LogPosition(epoch, 0));
     } else if (leader == self) {
       // Bind first and look second, so that no proposal slips between the two.
-      constraint = new QuorumConstraint(partner, LogPosition.allOf(epoch));
-      constraint = new QuorumConstraint(partner, new LogPosition(epoch, lastProposed.getAsLong()));
+      constraint = new QuorumConstraint(partners, LogPosition.allOf(epoch));
+      constraint = new QuorumConstraint(partners, new LogPosition(epoch, lastProposed.getAsLong()));
     }
   }
 
-  /** Adopts a constraint that the partner still holds from before this member restarted. */
-  synchronized void inherit(QuorumConstraint earlier) {
-    if (members == 3 && constraint == null) {
-      constraint = earlier;
-      notifyAll();
+  /** What to ask of a member, while those that are listed answer. */
+  synchronized ConstraintAction actionFor(int member, List<Integer> answering) {
+    QuorumConstraint given = constraint;
+    if (given == null || !given.partners().contains(member)) {
+      return held.containsKey(member) ? ConstraintAction.RELEASE : ConstraintAction.NOTHING;
     }
+    if (!given.partners().containsAll(answering) && (caughtUp || needsNoPartners())) {
+      return ConstraintAction.RELEASE;
+    }
+    return inherited ? ConstraintAction.NOTHING : ConstraintAction.HOLD;
   }
 
-  /** The partner has confirmed that it no longer relies on the constraint. */
-  synchronized void released() {
-    constraint = null;
+  /**
+   * Takes what a member holds for this one, and adopts a constraint from before the restart. If
+   * that cannot be honoured, returns false: the member must not count as heard until it lets go.
+   */
+  synchronized boolean hearOfHold(int member, Optional<QuorumConstraint> theirs) {
+    held.compute(member, (_, _) -> theirs.orElse(null));
+    QuorumConstraint given = constraint;
+    if (given != null
+        && inherited
+        && given.partners().contains(member)
+        && !theirs.equals(constraint())) {
+      constraint = null;
+    }
+    if (constraint == null && !caughtUp) {
+      constraint = theirs.filter(earlier -> earlier.partners().size() == members / 2).orElse(null);
+      inherited = true;
+    }
+    notifyAll();
+    return caughtUp || theirs.isEmpty() || theirs.equals(constraint());
+  }
+
+  /** The member has confirmed that it holds no constraint, which is void if it was a partner. */
+  synchronized void released(int member) {
+    constraint = constraint().filter(given -> !given.partners().contains(member)).orElse(null);
     notifyAll();
   }
 

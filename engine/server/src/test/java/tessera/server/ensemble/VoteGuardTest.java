@@ -3,6 +3,7 @@ package tessera.server.ensemble;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import tessera.protocol.Wire;
@@ -19,7 +20,7 @@ class VoteGuardTest {
     RecoveryResponder responder = new RecoveryResponder(hung);
     var request =
         new RecoveryMessage.Request(
-            1, RecoveryMessage.ConstraintAction.NOTHING, 0, LogPosition.START, Optional.empty());
+            1, RecoveryMessage.ConstraintAction.NOTHING, 0, Optional.empty(), Optional.empty());
 
     hung.diskHung = true;
     assertThat(responder.answer(request).memberState()).isEmpty();
@@ -84,16 +85,16 @@ class VoteGuardTest {
     guard.hear(2, atRest(1, 0));
     assertThat(consents(guard, 1)).isTrue();
     guard.setState(following(2));
-    guard.constrainTo(1);
+    guard.constrainTo(List.of(1));
     assertThat(consents(guard, 2)).isFalse();
-    guard.released();
+    guard.released(1);
     assertThat(consents(guard, 2)).isTrue();
   }
 
   @Test
   void inheritedQuorumConstraintReplacesTheThirdMembersReply() throws Exception {
     guard.setState(atRest(1, 5));
-    guard.inherit(new VoteGuard.QuorumConstraint(1, new LogPosition(2, 20)));
+    guard.hearOfHold(1, constraint(new LogPosition(2, 20), 1));
     guard.hear(1, atRest(2, 19));
     assertThat(consents(guard, 1)).isFalse();
     guard.hear(1, atRest(2, 20));
@@ -101,12 +102,41 @@ class VoteGuardTest {
   }
 
   @Test
+  void memberOfFiveRestartsBesideTwoOnlyIfBothStillHoldItsConstraint() throws Exception {
+    VoteGuard ofFive = new VoteGuard(0, 5);
+    var given = constraint(new LogPosition(2, 0), 1, 2);
+    ofFive.setState(atRest(1, 5));
+    ofFive.hearOfHold(1, given);
+    ofFive.hear(1, atRest(2, 9));
+    assertThat(consents(ofFive, 1)).isFalse();
+
+    ofFive.hearOfHold(2, given);
+    ofFive.hear(2, atRest(2, 8));
+    assertThat(consents(ofFive, 2)).isFalse();
+    assertThat(consents(ofFive, 1)).isTrue();
+    assertThat(ofFive.actionFor(1, List.of(1, 2, 3))).isEqualTo(ConstraintAction.NOTHING);
+
+    ofFive.hearOfHold(2, Optional.empty());
+    assertThat(consents(ofFive, 1)).isFalse();
+    assertThat(ofFive.actionFor(1, List.of(1, 2))).isEqualTo(ConstraintAction.RELEASE);
+  }
+
+  @Test
+  void holderOfASecondConstraintIsNotHeardUntilItLetsGo() {
+    VoteGuard ofFive = new VoteGuard(0, 5);
+    assertThat(ofFive.hearOfHold(1, constraint(LogPosition.START, 1, 2))).isTrue();
+
+    assertThat(ofFive.hearOfHold(3, constraint(LogPosition.START, 3, 4))).isFalse();
+    assertThat(ofFive.actionFor(3, List.of(1, 3))).isEqualTo(ConstraintAction.RELEASE);
+  }
+
+  @Test
   void memberOfAGrownEnsembleForgetsItsConstraintAndMustHearAllFive() throws Exception {
+    guard.hearOfHold(1, constraint(LogPosition.START, 1));
     guard.setState(following(1));
-    guard.inherit(new VoteGuard.QuorumConstraint(1, LogPosition.START));
     guard.growTo(5);
     guard.setState(atRest(1, 5));
-    guard.inherit(new VoteGuard.QuorumConstraint(1, LogPosition.START));
+    guard.hearOfHold(1, constraint(LogPosition.START, 1));
     for (int member = 1; member < 4; member++) {
       guard.hear(member, atRest(1, 5));
     }
@@ -122,7 +152,7 @@ class VoteGuardTest {
     RecoveryResponder responder = new RecoveryResponder(guard);
     long token = ask(responder, ConstraintAction.NOTHING, 0).token();
     RecoveryMessage.Reply held = ask(responder, ConstraintAction.HOLD, token);
-    assertThat(held.held()).contains(new LogPosition(1, 3));
+    assertThat(held.held()).isEqualTo(constraint(new LogPosition(1, 3), 0));
     assertThat(ask(responder, ConstraintAction.RELEASE, held.token()).held()).isEmpty();
     assertThat(ask(responder, ConstraintAction.HOLD, held.token()).held()).isEmpty();
   }
@@ -131,10 +161,16 @@ class VoteGuardTest {
       RecoveryResponder responder, ConstraintAction action, long token) {
     byte[] request =
         Wire.encode(
-            Request.class, new Request(1, action, token, new LogPosition(1, 3), Optional.empty()));
+            Request.class,
+            new Request(1, action, token, constraint(new LogPosition(1, 3), 0), Optional.empty()));
     RecoveryMessage.Reply reply = responder.answer(Wire.decode(Request.class, request));
     return Wire.decode(
         RecoveryMessage.Reply.class, Wire.encode(RecoveryMessage.Reply.class, reply));
+  }
+
+  private static Optional<VoteGuard.QuorumConstraint> constraint(
+      LogPosition from, Integer... partners) {
+    return Optional.of(new VoteGuard.QuorumConstraint(List.of(partners), from));
   }
 
   private static boolean consents(VoteGuard guard, int leader) throws InterruptedException {
