@@ -6,6 +6,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -50,7 +51,10 @@ class SkippedCheckpointsTest {
       assertThat(saved.fewestCopies("job")).isEqualTo(2);
 
       assertThat(world.eventQueue().poll(() -> saved.fewestCopies("job") == 3, PATIENCE)).isTrue();
-      assertThat(job.events()).anyMatch(event -> event.kind().equals("recovery"));
+      // The repair and the recovery begin together, and either may end first.
+      BooleanSupplier recovered =
+          () -> job.events().stream().anyMatch(event -> event.kind().equals("recovery"));
+      assertThat(world.eventQueue().runUntil(recovered, PATIENCE)).isTrue();
       assertThat(savedRounds(job)).containsExactly(1L);
     }
   }
