@@ -55,9 +55,9 @@ public final class ListedFiles extends ReadOnlyFiles {
   public Optional<Entry> describe(String location) throws IOException {
     Optional<Optional<Entry>> listed = listing.find(location);
     if (listed.isPresent()) {
-      Optional<Optional<Entry>> now = listed.get().map(vacuumed::get);
-      if (now.isPresent()) {
-        requireUnchanged(listed.get().orElseThrow(), now.get());
+      Optional<Entry> lost = listed.get().filter(vacuumed::containsKey);
+      if (lost.isPresent()) {
+        requireUnchanged(lost.get(), vacuumed.getOrDefault(lost.get(), Optional.empty()));
       }
       return listed.get();
     }
