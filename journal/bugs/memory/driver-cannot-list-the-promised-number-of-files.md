@@ -8,6 +8,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** That check keeps hashes, and asks the store again if two are equal. The first splits are dropped, and arguments are compressed. The error for a full heap names `TESSERA_DRIVER_HEAP`.
 
-**Test.** `ManyFilesTest`, whose program was seen to run out of memory on 356f5e24.
+**Test.** `ManyFilesTest`, whose program was seen to run out of memory on 356f5e24. With the fix, PageRank of two million local files finished with the default heap, in 293 s on three shared cores. Jobs that read records or vectors were not run at that size.
 
 **Cost.** Compressing the arguments, which was not timed. The driver still holds every file's path, so very long paths need more heap.

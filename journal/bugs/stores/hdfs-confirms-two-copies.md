@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Test.** `SavedCopiesTest.irreplaceableFileNeedsAThirdCopyWhileAThirdDataNodeAnswers` and `twoCopiesAreTooFewBehindAnotherConnector`, seen to fail without the fix.
 
-**Cost.** Nothing is confirmed while the third of three DataNodes answers but takes no data, as when it is full. Behind another connector the same holds while it is down. A file over 256 MiB that loses a DataNode waits a minute for the NameNode to copy the block, and then its write fails.
+**Cost.** Nothing is confirmed while the third of three DataNodes answers but takes no data, as when it is full. Behind another connector, or a NameNode that will not list its DataNodes, the same holds while it is down. A file over 256 MiB that loses a DataNode waits a minute for the NameNode to copy the block, and then its write fails.

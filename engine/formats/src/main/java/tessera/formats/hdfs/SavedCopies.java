@@ -91,7 +91,7 @@ final class SavedCopies {
           mayHaveOneDataNode = false;
         }
         return true;
-      } else if (coding == null && oneIsEnough.apply() && twoAreEnough.apply()) {
+      } else if (coding == null && oneIsEnough.apply()) {
         return true;
       } else if (Patience.hasRunOut(startNanos, patience)) {
         return false;
