@@ -80,6 +80,7 @@ class GivenUpCheckpointTest extends CountingCluster {
     if (upgrade) {
       world.eventQueue().runFor(SECOND);
       OldStore.setFormat(cluster, 9);
+      cluster.ensemble().metadata().keySet().removeIf(key -> key.startsWith("from-backup-"));
     }
     seen.clear();
     cluster.controllers().forEach(cluster::start);

@@ -2,6 +2,7 @@ package tessera.core.upgrade;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
@@ -59,12 +60,32 @@ public final class StoreUpgrade {
               job.mostRoom.set(new JobMetadata.MostRoom(old.members(), old.mostWorkers()), changes);
               changes.delete(mostRoom);
             });
+    if (beganWithABackup(job)) {
+      job.fromBackup.set(new JobMetadata.FromBackup(), changes);
+    }
     if (job.isIrreplaceable()) {
       job.inputs.get().ifPresent(old -> job.inputs.set(Format8.convert(old), changes));
     } else {
       startAgain(job, changes);
     }
     return changes;
+  }
+
+  /**
+   * Earlier formats have no entry for that. The first recovery gives it as its cause, and before
+   * its first load the job still has the declarations of the one that served.
+   */
+  private static boolean beganWithABackup(JobMetadata job) {
+    Optional<String> cause = Optional.of("it was restored from a backup");
+    boolean served =
+        job.inputs
+            .get()
+            .flatMap(JobMetadata.Inputs::origin)
+            .map(origin -> origin.outline().handles().get("service"))
+            .filter(services -> !services.isEmpty())
+            .isPresent();
+    return job.checkpoint.get().isPresent()
+        && (served || job.events.last(event -> event.get("cause").equals(cause)).isPresent());
   }
 
   /**
