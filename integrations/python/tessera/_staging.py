@@ -79,17 +79,24 @@ def is_by_id(series: Any) -> bool:
 
     Whole numbers may be either, even as floats, which pandas makes of ids once one is missing.
     """
-    if not hasattr(series, "rename_axis") or series.ndim != 1 or series.name == "id":
+    if not hasattr(series, "rename_axis") or series.ndim != 1:
         return False
     series, index = _as_numbers(series), series.index
     if series.dtype.kind not in "iuf":
         return False
-    if index.dtype.kind not in "iu":
-        return True
+    is_float, has_labels = series.dtype.kind == "f", index.dtype.kind not in "iu"
     counts_rows = isinstance(index, require("pandas").RangeIndex) and (index.start, index.step, index.name) == (0, 1, None)
     named_as_weights = series.name in ("count", "weight")
-    if series.dtype.kind == "f":
-        if named_as_weights or index.name is not None or (series.name is None and not counts_rows) or (series.dropna() % 1 != 0).any():
+    if is_float and (series.dropna() % 1 != 0).any():
+        return True
+    if series.name == "id":
+        # Counts of a column keep its name.
+        if not has_labels and index.name is None:
+            return False
+    elif has_labels:
+        return True
+    elif is_float:
+        if named_as_weights or index.name is not None or (series.name is None and not counts_rows):
             return True
     elif counts_rows and not named_as_weights:
         return False

@@ -18,6 +18,7 @@ from .job import Job
 from .published import PublishedTable
 
 _NAME_LISTS = ("columns", "into")
+_READ_BY_COLUMNS = ("input", "changes")
 
 
 class Cluster:
@@ -101,7 +102,7 @@ class Cluster:
         positions = [int(each) for each in str(options.get("columns", "")).split(",") if each.isdecimal()]
         staging = Staging(self._staging, self._transport.is_local(), f"{self._transport.first_address()} {name}")
         try:
-            options.update((keyword, staging.write(frame, positions)) for keyword, frame in frames.items())
+            options.update((keyword, staging.write(frame, positions if keyword in _READ_BY_COLUMNS else ())) for keyword, frame in frames.items())
             request["arguments"] = [_text(word) for word in arguments] + _command_line(options)
             given = {member: value for member, value in request.items() if value is not None}
             return Job(self._transport, name, self._submit(name, given), when_stopped=staging.remove)

@@ -2,6 +2,7 @@
 
 from __future__ import annotations
 
+import contextlib
 import math
 import time
 from collections import defaultdict
@@ -119,7 +120,10 @@ class Job:
         for submission in [self._submission] if self._submission else reversed(self._submissions()):
             body = {"submission": submission}
             self._transport.change("POST", path_of("jobs", self.name, "cancel"), body)
-        self._when_stopped()
+        # A later job of the name may read the same staged files.
+        with contextlib.suppress(errors.TesseraError):
+            if self._submission and self._submissions()[-1] == self._submission:
+                self._when_stopped()
 
     def resume(self) -> Job:
         """Continues the job from its checkpoint if it has failed."""

@@ -100,7 +100,7 @@ class FrameTest(OnCluster):
 
         gone = pandas.DataFrame({"id": [7, None, 9], "page": [7, None, 9]}).dropna()
         self.assertEqual(tessera._staging.table_of(gone["id"]).to_pydict(), {"id": [7, 9]})
-        for series in (gone.page, pandas.Series([7.0, 9.0])):
+        for series in (gone.page, pandas.Series([7.0, 9.0]), gone.astype(int).groupby("page")["id"].count().astype(float)):
             self.assertRaisesRegex(ValueError, "ids or weights", tessera._staging.table_of, series)
         self.assertRaisesRegex(ValueError, "tolist", self.cluster.graph("any").change, removed=gone.page.rename(None))
 
@@ -119,6 +119,8 @@ class FrameTest(OnCluster):
 
         links = pandas.DataFrame({"page": [1], "link": [2]}, index=pandas.Index([50], name="edge"))
         self.assertEqual(sorted(self.cluster.graph("placed").load(links, columns=[0, 1]).to_pandas().id), [1, 2])
+        self.cluster.run("pagerank", input=links, columns=[0, 1], seeds=pandas.Series({1: 0.25}), iterations=0, publish="placed").wait()
+        self.assertEqual(self.cluster.table("placed").get(1), 1)
 
     def test_series_with_different_indexes_are_not_joined_by_position(self):
         import pandas

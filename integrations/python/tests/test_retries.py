@@ -38,7 +38,11 @@ class RetryTest(OnCluster):
     def test_an_export_of_all_columns_is_the_same_job_once_there_are_more(self):
         Path("pair").write_text("1 2\n")
         graph = self.cluster.graph("growing").load("pair").assign(a=1)
-        graph.export(publish="grown", name="export-monday", attach=True).assign(b=2).export(publish="grown")
+        graph.export(publish="grown", name="export-monday", attach=True).assign(b=2)
+        self.assertRaisesRegex(tessera.Refused, "--columns=a,b", graph.export, publish="grown", name="export-monday", attach=True)
+        graph.export(["a", "b"], publish="grown", name="export-tuesday")
+        spelt_out = graph.last_job.summary()
+        self.assertEqual(graph.export(publish="grown", name="export-tuesday", attach=True).last_job.summary(), spelt_out)
         self.assertEqual(self.cluster.table("grown").get(1), (1, 2))
         self.assertRaisesRegex(tessera.Refused, "has since been published", graph.export, publish="grown", name="export-monday", attach=True)
 
@@ -55,3 +59,17 @@ class RetryTest(OnCluster):
             for _ in range(2):
                 self.assertEqual(run(attach=True).summary(), first)
             self.assertEqual(list(Path(directory).iterdir()), [])
+
+    @unittest.skipUnless(HAS_FRAMES, "needs pyarrow and pandas")
+    def test_a_late_cancel_leaves_the_frame_to_the_next_job_of_the_name(self):
+        def run():
+            return self.cluster.run("components", input={"src": [1], "dst": [2]}, publish="heir", name="heir", min_workers=99)
+
+        with tempfile.TemporaryDirectory() as directory, mock.patch("tempfile.tempdir", directory):
+            first = run()
+            self.cluster.job("heir").cancel()
+            second = run()
+            first.cancel()
+            left = list(Path(directory).iterdir())
+            second.cancel()
+            self.assertEqual((len(left), list(Path(directory).iterdir())), (1, []))

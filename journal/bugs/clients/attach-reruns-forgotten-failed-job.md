@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Only finished jobs that were erased to make room left a trace. A retry with other settings, or an export whose default columns had grown, also counted as a new job.
 
-**Fix.** Every erased batch job leaves a trace, with its jar and, if it has relative paths, its directory. Settings and default columns are no part of a batch job's identity.
+**Fix.** Every erased batch job leaves a trace, with its jar and, if it has relative paths, its directory. Settings and default columns are no part of a batch job's identity. The first attempt then missed that an export lacked a new column, and no longer knew the exports of 0.2.0, whose arguments spell the columns out. Now a changed default outdates a job, and a spelt-out one is recognised.
 
 **Test.** `RetriesTest.jobWhoseNameWasTakenIsNotSubmittedAgainByARetry`, seen to fail without the fix.
 

@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** A named index was written first.
 
-**Fix.** With positions it is written last.
+**Fix.** With positions it is written last. The first attempt applied them to every frame of a job, and so refused a series of seeds; they apply only to `input` and `changes`.
 
 **Test.** `test_positions_do_not_count_a_named_index`, seen to fail without the fix.
 

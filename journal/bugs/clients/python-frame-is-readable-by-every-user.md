@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** pyarrow made the file under the umask, with a random name.
 
-**Fix.** There its mode is 600. A directory that the user names keeps the umask, since the cluster may run as someone else. The name is a hash of the job and the content, and the file stays after an unknown outcome.
+**Fix.** There its mode is 600. A directory that the user names keeps the umask, since the cluster may run as someone else. The name is a hash of the job and the content, and the file stays after an unknown outcome. At first a late `cancel` removed the file under the next job of the name; now it leaves it.
 
 **Test.** `test_a_job_on_a_frame_can_be_attached_to_and_its_file_is_private`, seen to fail without the fix.
 

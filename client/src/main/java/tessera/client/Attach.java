@@ -3,6 +3,7 @@ package tessera.client;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
@@ -81,14 +82,15 @@ final class Attach {
     }
     Reply.ResultChecked checked =
         check(client, new Request.CheckResult(job.name(), job.submission(), wanted.submission()));
-    Optional<String> outdated = checked.outdated().or(checked::unreadable);
+    Optional<String> outdated =
+        checked.outdated().or(checked::unreadable).or(() -> changedDefault(job));
     if (outdated.isPresent()) {
       requireRerun(outdated.get());
       return replace(job, checked);
     } else if (checked.failedBeforeCommit() && !hasSameSettings(job)) {
       // It may have failed for its settings, such as too little memory, and a resume keeps those.
       return submit(
-          wanted.withArguments(job.arguments()),
+          job.arguments().contains(OVERWRITE) ? overwriting(wanted) : wanted,
           rerun ? Unless.NAME_IS_KEPT : Unless.IT_IS_OVERTAKEN,
           Optional.of(job.submission()));
     }
@@ -154,6 +156,30 @@ final class Attach {
     return job.withArguments(arguments);
   }
 
+  private Optional<String> changedDefault(JobSpec job) {
+    List<String> had = withJoinedDefaults(job.allArguments(), wanted);
+    return wanted.inferred().stream()
+        .filter(option -> !had.contains(option))
+        .findFirst()
+        .map("it would now take "::concat);
+  }
+
+  /** Writes the options for which the wanted job has defaults as those are: {@code NAME=VALUE}. */
+  private static List<String> withJoinedDefaults(List<String> arguments, JobSpec wanted) {
+    List<String> joined = new ArrayList<>();
+    for (Iterator<String> words = arguments.iterator(); words.hasNext(); ) {
+      String word = words.next();
+      boolean isName = !word.contains("=") && hasDefault(wanted, word) && words.hasNext();
+      joined.add(isName ? word + "=" + words.next() : word);
+    }
+    return joined;
+  }
+
+  private static boolean hasDefault(JobSpec job, String option) {
+    String prefix = option.split("=", 2)[0] + "=";
+    return job.inferred().stream().anyMatch(each -> each.startsWith(prefix));
+  }
+
   private boolean hasSameSettings(JobSpec job) {
     return job.minWorkers() == wanted.minWorkers()
         && job.checkpointEvery() == wanted.checkpointEvery()
@@ -163,15 +189,16 @@ final class Attach {
   }
 
   /**
-   * The first is the job that the cluster has.
+   * The first is the job that the cluster has. It may spell out what the other leaves to a default.
    *
    * @param hasRelativePaths what its admission found
    */
   static boolean isSameJob(JobSpec one, boolean hasRelativePaths, JobSpec other) {
+    List<String> given = withJoinedDefaults(one.arguments(), other);
+    given.removeIf(word -> hasDefault(other, word));
     return one.code().equals(other.code())
         && Arrays.equals(one.jar(), other.withJarDigest().jar())
-        && (one.arguments().equals(other.arguments())
-            || one.arguments().equals(overwriting(other).arguments()))
+        && (given.equals(other.arguments()) || given.equals(overwriting(other).arguments()))
         // Schedulers often start each attempt in a new working directory.
         && (one.directory().equals(other.directory()) || !hasRelativePaths);
   }

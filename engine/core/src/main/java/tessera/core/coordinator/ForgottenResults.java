@@ -3,6 +3,7 @@ package tessera.core.coordinator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tessera.api.Codec;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.MetadataEntry;
@@ -47,12 +48,14 @@ final class ForgottenResults {
 
   /** The answer to a client that would attach to such a job. */
   Optional<Reply> check(JobSpec spec) {
-    // Format 9 recorded neither jars nor directories.
-    List<Long> commands =
-        List.of(
-            commandOf(spec, spec.jarDigest(), Optional.of(spec.directory())),
-            commandOf(spec, spec.jarDigest(), Optional.empty()),
-            commandOf(spec, Optional.empty(), Optional.empty()));
+    List<Long> commands = new ArrayList<>();
+    for (JobSpec each :
+        List.of(spec, spellingOut(spec, /* words= */ 1), spellingOut(spec, /* words= */ 2))) {
+      commands.add(commandOf(each, spec.jarDigest(), Optional.of(spec.directory())));
+      commands.add(commandOf(each, spec.jarDigest(), Optional.empty()));
+      // Format 9 recorded neither jars nor directories.
+      commands.add(commandOf(each, Optional.empty(), Optional.empty()));
+    }
     Optional<String> why =
         Optional.of(
             "its input and its result cannot be checked, since it ended so long ago or a later job took its name");
@@ -60,6 +63,15 @@ final class ForgottenResults {
         .filter(result -> commands.contains(result.command))
         .findAny()
         .map(result -> new Reply.ResultChecked(why, Optional.empty(), result.hasOutput, false));
+  }
+
+  /** Clients of 0.2.0 put an export's default columns after its graph, in one word or two. */
+  private static JobSpec spellingOut(JobSpec spec, int words) {
+    List<String> arguments = new ArrayList<>(spec.arguments());
+    arguments.addAll(
+        Math.min(2, arguments.size()),
+        spec.inferred().stream().flatMap(option -> Stream.of(option.split("=", words))).toList());
+    return spec.withArguments(arguments);
   }
 
   private List<Result> listed() {
