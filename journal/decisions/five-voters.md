@@ -92,6 +92,8 @@ Five fail over about 0.3 s later here. The first run of 05501d78 and the last tw
 
 ## What is left
 
+[Known disks](known-disks.md) and [constraints for five](constraints-of-five.md) have since dealt with several of these.
+
 - Three controllers of which one is behind do not notice the loss of the other two if every worker that has the mark is lost or away as well. Nothing that the leader can reach then knows of the writes.
 - After a loss beyond the promise, a controller that has run on the older records has a history of its own, and may win an election against the good disks when they are put back.
   An independent check lost both good logs in that way. The manual now says to empty that controller first. A leader could instead write nothing until it has checked the workers' marks; that was not built.

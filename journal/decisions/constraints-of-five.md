@@ -1,0 +1,37 @@
+# A quorum constraint for five, and why four cannot go on after a loss of power
+
+Date: 2027-01-09. Status: standing.
+
+**The problem.** A majority of five was up with intact disks, and nobody led: after one restarted while two were down, and after a loss of power from which only four came back.
+
+## One restarts while two are down
+
+[The constraint of three](old-disks.md) now has as many partners as make a bare majority. A member promises to join no quorum without one of them, and after a restart needs only their answers.
+
+| Option | Why not, or why |
+|---|---|
+| One partner that holds it is enough | The other may have lost its disk too: `ONE_VOUCHER` |
+| A restarted member has its inherited constraint held again, as three did | On paper: it may have been broken after the other partner let go |
+| **Both hold the same constraint, and only the process that made one has it held** | Chosen |
+
+| `five.pml` | States | Result |
+|---|--:|---|
+| `CONSTRAINED`: two crashes, and recovery only through the partners | 16.1M | Holds |
+| `UNKEPT_CONSTRAINT`, `NO_START` and `ONE_VOUCHER` | 3.5M, 1.8M, 9.8M | Each is found |
+| `UNKEPT_CONSTRAINT` with both ways to recover | Over 7M | Abandoned as too slow |
+
+The model takes holding and letting go to happen at both partners at once. `VoteGuardTest` covers partners that disagree.
+
+**The cost.** If two members have been silent for a minute, and then return just as two others die, the third waits for one of its partners.
+
+## Four of five after a loss of power
+
+No safe rule exists. `GOAL_FOUR_DISKS_HIDE_A_WRITE` reaches, in 1.4M states, a confirmed write of which four disks show no trace: three members took it, and two of those went back to earlier disks.
+Those four disks are just as they would be had nothing been written, and a loss of power clears all memory. So any rule that lets four go on loses that write, with only two bad disks.
+
+| Way around | Why not |
+|---|---|
+| Write to four disks | Five would no longer go on without two |
+| Trust a disk that has its `DiskId` | A snapshot of a block device keeps that. It would buy availability with a loss |
+
+An operator ends the wait by starting the fifth on an empty directory.
