@@ -1,6 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -13,6 +14,7 @@ import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -298,6 +300,26 @@ class ControllerDisksTest {
 
     late.forEach(this::revive);
     assertThat(ask(new Request.ListRevoked()).toString()).contains(HALTED);
+  }
+
+  /** Nothing that is up knows of the second revocation, or of the worker that saw it. */
+  @Test
+  @Tag("known-bug")
+  void olderRecordsAreNotServedIfOnlyAnUnknownWorkerKnowsBetter() {
+    start(1, 3, 3);
+    assertThat(ask(new Request.Revoke(76, false))).isEqualTo(new Reply.Accepted());
+    Machine survivor = standby();
+    survivor.kill();
+    cluster.workers().forEach(Machine::kill);
+    List<Machine> known = List.copyOf(cluster.machines());
+    cluster.addWorker();
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisks(allBut(survivor));
+    known.forEach(this::revive);
+
+    assertThrows(AssertionError.class, () -> assertUnanswered(new Request.ListRevoked()));
   }
 
   @Test
