@@ -180,6 +180,8 @@ class AskedForTest {
         "2027-01-04T02-00-00.txt 2027-01-04T14-00-00.txt changes/*",
         "links20270104.txt links20270105.txt changes/*",
         "2027-1-9.txt 2027-1-10.txt changes/*",
+        "2027-01-04T02-part-0 2027-01-04T14-part-0 changes",
+        "part-20270104-01 part-20270105-00 changes",
         "2026/12/31/part 2027/01/01/part changes",
         "2027/01/9.txt 2027/01/10.txt changes",
         "night1 night2 changes/night?"
@@ -205,6 +207,11 @@ class AskedForTest {
         "20270104-1111-4111-8111-11111111111a 20270105-1111-4111-8111-11111111111a changes/*",
         "2027/01/04/0 2027/01/04/1 changes",
         "0999 2027 changes/*",
+        "links_20270104_01_of_02.txt links_20270104_02_of_02.txt changes",
+        "part-20270104-00 part-20270104-01 changes",
+        "part-2027-01-04-9 part-2027-01-04-10 changes",
+        "part-00000-20270104T100001.txt part-00001-20270104T100003.txt changes",
+        "links_20270104_0000_part_00 links_20270104_0001_part_00 changes",
         "a b changes"
       })
   void thePartsOfOneBatchOfChangesAddUp(String one, String other, String path) {

@@ -313,6 +313,21 @@ class ParquetInputTest {
   }
 
   @Test
+  void namedRowNumbersOfPandasAreNoWeights() throws IOException {
+    Path file = directory.resolve("numbered.parquet");
+    MessageType schema =
+        MessageTypeParser.parseMessageType("message m { required int64 src; required int64 dst; }");
+    String pandas =
+        """
+        {"index_columns": [{"kind": "range", "name": "edge_id", "start": 0, "stop": 1, "step": 1}]}""";
+    try (var writer = writerOf(file, schema).withExtraMetaData(Map.of("pandas", pandas)).build()) {
+      writer.write(new SimpleGroup(schema).append("src", 5L).append("dst", 6L));
+    }
+
+    assertThat(Read.lines(Storage.files(), file.toString(), 20, Columns.WEIGHTED_LINKS)).hasSize(1);
+  }
+
+  @Test
   void lz4PagesMayLackHadoopsFraming() throws IOException {
     Path file = directory.resolve("early-arrow.parquet");
     var plain =

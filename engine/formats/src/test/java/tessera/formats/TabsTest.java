@@ -100,6 +100,10 @@ class TabsTest {
         "0,1 ! a,b,2027-01-04 12:00:00~c,d,2027-01-04 12:00:00 ! a|b~c|d",
         "0,1 ! a;b;two words~c;d;and three more ! a|b~c|d",
         "0,1 ! a a\001b~c c\001d ! a a|b~c c|d",
+        "0,1 ! h://a,1,2 h://b 200~h://c,3,4 h://d 200 ! h://a,1,2|h://b~h://c,3,4|h://d",
+        "0,1 ! a,1,2 b 200~a,1,2 c 200~a,1,2 d 200 ! a,1,2|b~a,1,2|c~a,1,2|d",
+        "0,1 ! h://a>h://b click here~h://b>h://c home ! h://a|h://b~h://b|h://c",
+        "0,1 ! h://a h://b>click here~h://b h://c>home ! h://a|h://b~h://b|h://c",
         "0,1 ! 1,2,3 4,5,6 ! 1,2,3|4,5,6"
       })
   void spaceWithinAFieldDoesNotShiftChosenColumns(String columns, String text, String edges)

@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.spi.InputRules;
+import tessera.formats.records.Schema;
 
 /** What the names of columns say about source, target and weight. */
 final class EdgeColumnNames {
@@ -30,21 +31,25 @@ final class EdgeColumnNames {
       "((?:node|vertex|page|url|uri|host|domain|site|user)?(?:id|key|name)?)";
   private static final Pattern SOURCE_WORD = Pattern.compile(SOURCE_WORDS + "(id|node|url)?");
   private static final Pattern TARGET_WORD = Pattern.compile(TARGET_WORDS + "(id|node|url)?");
-  private static final Pattern SOURCE_NAME =
-      Pattern.compile(SOURCE_WORDS + IDS + "|" + IDS + SOURCE_WORDS);
-  private static final Pattern TARGET_NAME =
-      Pattern.compile(TARGET_WORDS + IDS + "|" + IDS + TARGET_WORDS);
+  private static final Pattern SOURCE_NAME = idsWith(SOURCE_WORDS);
+  private static final Pattern TARGET_NAME = idsWith(TARGET_WORDS);
+
+  private static final Pattern OLD_NAME =
+      idsWith("(?:old|orig|original|prev|previous|former|requested|alias|" + SOURCE_WORDS + ")");
+  private static final Pattern NEW_NAME =
+      idsWith(
+          "(?:new|final|canonical|resolved|location|(?:redirects?|redirected|moved)to|"
+              + TARGET_WORDS
+              + ")");
+  private static final Pattern PLAIN_NAME = Pattern.compile("(?=.)" + IDS);
 
   /** What pandas, R and databases call a column of row numbers. */
   private static final Pattern ROW_NUMBER =
       Pattern.compile("(?i)|unnamed.*|index|row.*|(edge.?)?id");
 
-  private static final Pattern ROW_COUNTER =
-      Pattern.compile("(?i)|#|unnamed.*|index|idx|n[or]\\.?|seq|line|row.?(id|num.*)");
-
   /** What is no id even beside just one other column. */
   private static final Pattern COUNTER =
-      Pattern.compile(ROW_COUNTER.pattern() + "|date|day|time(stamp)?");
+      Pattern.compile(Schema.ROW_COUNTER.pattern() + "|date|day|time(stamp)?");
 
   /** Two names, in lower case, that belong together. Those that end in 1 and 2 also do. */
   private static final Pattern PAIR =
@@ -54,12 +59,16 @@ final class EdgeColumnNames {
 
   private EdgeColumnNames() {}
 
+  private static Pattern idsWith(String words) {
+    return Pattern.compile(words + IDS + "|" + IDS + words);
+  }
+
   static boolean isWeight(String name) {
     return WEIGHT.matcher(name).matches();
   }
 
   static boolean isRowNumber(String name) {
-    return ROW_COUNTER.matcher(name).matches();
+    return Schema.ROW_COUNTER.matcher(name).matches();
   }
 
   /** Whether a first line that starts so is a header. */
@@ -82,13 +91,33 @@ final class EdgeColumnNames {
         : Optional.empty();
   }
 
+  /**
+   * The positions of a redirect's ends, among names such as {@code new_url,old_url}. One of the two
+   * may say nothing of its direction, as in {@code canonical,url}.
+   */
+  static Optional<List<Integer>> oldAndNew(List<String> names) {
+    List<Integer> olds = matching(names, OLD_NAME);
+    List<Integer> news = matching(names, NEW_NAME);
+    List<Integer> from = olds.isEmpty() ? matching(names, PLAIN_NAME) : olds;
+    List<Integer> to = news.isEmpty() ? matching(names, PLAIN_NAME) : news;
+    return from.size() == 1 && to.size() == 1 && !from.equals(to) && !mayBeIds(names)
+        ? Optional.of(List.of(from.getFirst(), to.getFirst()))
+        : Optional.empty();
+  }
+
+  private static boolean mayBeIds(List<String> names) {
+    return String.join("", names).matches("(?s).*[0-9/].*");
+  }
+
   /** Whether a line is a header such as {@code to-url,from-url} or {@code moved_to,moved_from}. */
   static boolean nameBothEnds(List<String> names) {
-    if (String.join("", names).matches("(?s).*[0-9/].*")) {
+    if (mayBeIds(names)) {
       return false;
     }
+    // Two ids in the usual order, such as Source_code Target_code, do no harm as a record.
+    List<String> sources = names.size() == 2 ? names.subList(1, 2) : names;
     return sourceAndTarget(names).isPresent()
-        || !Collections.disjoint(besideWord(names, SOURCE_WORD), besideWord(names, TARGET_WORD));
+        || !Collections.disjoint(besideWord(sources, SOURCE_WORD), besideWord(names, TARGET_WORD));
   }
 
   /** The other words of each name that has such a word. */

@@ -124,7 +124,7 @@ abstract sealed class EdgeRecords implements RecordSink {
   public final Selection select(Schema schema) {
     ColumnChoice choice =
         new ColumnChoice(
-            schema, kind, split.settings().columns(), this instanceof TextIds, options, rules);
+            schema, kind, requestedOf(schema), this instanceof TextIds, options, rules);
     Selection selection = choice.select();
     if (hindsight.versions().isPresent() && schema.format() == Schema.Format.PARQUET) {
       // The first pass has no use for the links, which are most of the bytes.
@@ -178,6 +178,22 @@ abstract sealed class EdgeRecords implements RecordSink {
     return selection;
   }
 
+  private List<String> requestedOf(Schema schema) {
+    List<String> all = schema.fields().stream().map(Schema.Field::name).toList();
+    return endsOfRedirect(all)
+        .map(ends -> ends.stream().map(all::get).toList())
+        .orElse(split.settings().columns());
+  }
+
+  /** Redirects are the edges for which no option gives the header or the columns. */
+  private Optional<List<Integer>> endsOfRedirect(List<String> header) {
+    return kind.areEdges()
+            && split.settings().header() == FileInput.Header.DETECTED
+            && split.settings().columns().isEmpty()
+        ? EdgeColumnNames.oldAndNew(header)
+        : Optional.empty();
+  }
+
   @Override
   public final TextLayout textLayout() {
     return options.rows() && kind.areEdges() ? TextLayout.ROWS : TextLayout.WORDS;
@@ -196,10 +212,19 @@ abstract sealed class EdgeRecords implements RecordSink {
   }
 
   @Override
+  public final boolean takesFirstFieldsAsEdge() {
+    return kind.areEdges() && !skipsColumns();
+  }
+
+  @Override
   public final boolean knowsHeader(List<String> names) {
+    // "old new" may well be a record, and does no harm as one if it is not.
     return !rules.isEarlier()
         && (kind.areEdges()
             ? EdgeColumnNames.nameBothEnds(names)
+                || endsOfRedirect(names)
+                    .filter(ends -> names.size() > 2 || ends.getFirst() > 0)
+                    .isPresent()
             : names.size() == 1 && EdgeColumnNames.namesIds(names.getFirst()));
   }
 

@@ -1,5 +1,6 @@
 package tessera.formats.expressions;
 
+import java.text.ParsePosition;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -12,6 +13,7 @@ import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
 import java.time.temporal.TemporalQueries;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -20,7 +22,7 @@ import tessera.api.BadRecordException;
 /** Times in text: ISO 8601, its variants in SQL and {@code strftime}, and the dates of HTTP. */
 public final class Times {
   private static final DateTimeFormatter EXTENDED =
-      withZone("[uuuu-M-d][uuuu/M/d][['T'][' ']['_']H:mm[:ss]]");
+      withZone("[uuuu-M-d][uuuu/M/d][['T'][' ']['_']['-']H:mm[:ss]]");
   private static final DateTimeFormatter BASIC = withZone("uuuuMMdd'T'HHmm[ss]");
   private static final Pattern START = Pattern.compile("\\d{4}[-/]\\d|\\d{8}T|[A-Za-z]{3}, ");
   private static final Pattern BARE_OFFSET = Pattern.compile("([-+]\\d\\d)(\\d\\d)$");
@@ -34,7 +36,21 @@ public final class Times {
       Pattern.compile(
           "(?i)^\\s*\\d\\d?([-/])\\d\\d?\\1\\d\\d|^\\s*\\d\\d?\\.\\d\\d?\\.(19|20)\\d\\d\\b|\\d ?[ap]m\\b"
               + "|\\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[-/., ]+\\d");
-  private static final Pattern ZONE = Pattern.compile("(?<=:\\d\\d)[.,\\d]* ?([-+A-Z].*)");
+  private static final Pattern ZONE = Pattern.compile("(?<=:\\d\\d)[.,\\d]* ?(Z\\b|[-+A-Z].*)");
+
+  /** An hour or a serial number after a date, which would pass for an offset. */
+  private static final Pattern DATE_AND_NUMBER = Pattern.compile("\\d{4}([-/]\\d\\d?){2}-\\d+");
+
+  /** Java knows only the winter's names, which would then be times beside the summer's texts. */
+  private static final Map<String, String> EUROPEAN_OFFSETS =
+      Map.of(
+          "WET", "+00", "WEST", "+01", "CET", "+01", "CEST", "+02", "MET", "+01", "MEST", "+02",
+          "EET", "+02", "EEST", "+03");
+
+  private static final Pattern EUROPEAN_ZONE = Pattern.compile("(?<![A-Z])[WCME]ES?T$");
+
+  /** No two zones differ by more. */
+  private static final int MOST_DAYS_BETWEEN_ZONES = 2;
 
   private Times() {}
 
@@ -63,8 +79,14 @@ public final class Times {
   static Instant parse(String text) {
     String bare =
         NAME_AFTER_OFFSET.matcher(SPACES.matcher(text.strip()).replaceAll(" ")).replaceFirst("$1");
+    bare =
+        EUROPEAN_ZONE
+            .matcher(bare)
+            .replaceFirst(zone -> EUROPEAN_OFFSETS.getOrDefault(zone.group(), zone.group()));
     try {
-      if (bare.startsWith(", ", 3)) {
+      if (DATE_AND_NUMBER.matcher(bare).matches()) {
+        throw new DateTimeException("no time of day");
+      } else if (bare.startsWith(", ", 3)) {
         return DateTimeFormatter.RFC_1123_DATE_TIME.parse(
             bare.replace("UTC", "GMT"), Instant::from);
       }
@@ -89,7 +111,23 @@ public final class Times {
   public static boolean sortWronglyAsText(String one, String other) {
     return OUT_OF_ORDER.matcher(one).find()
         || OUT_OF_ORDER.matcher(other).find()
-        || (mayBeTime(one) && mayBeTime(other) && !zoneIn(one).equals(zoneIn(other)));
+        || (mayBeTime(one)
+            && mayBeTime(other)
+            && !zoneIn(one).equals(zoneIn(other))
+            && !areDaysApart(one, other));
+  }
+
+  private static boolean areDaysApart(String one, String other) {
+    try {
+      return Math.abs(dayOf(one) - dayOf(other)) > MOST_DAYS_BETWEEN_ZONES;
+    } catch (DateTimeException _) {
+      return false;
+    }
+  }
+
+  private static long dayOf(String time) {
+    return LocalDate.from(DateTimeFormatter.ISO_LOCAL_DATE.parse(time, new ParsePosition(0)))
+        .toEpochDay();
   }
 
   private static Optional<String> zoneIn(String time) {

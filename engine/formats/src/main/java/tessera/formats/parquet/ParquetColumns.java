@@ -51,7 +51,14 @@ final class ParquetColumns {
     }
     Column root = new Column(new Schema.Field("", ValueType.NESTED, ""), List.of(), 0, -1);
     all.getFields().forEach(field -> top.add(describe(field, field.getName(), root)));
-    index = inFooter.filter(range -> !all.containsField(range.name()) && split.part().isEmpty());
+    index =
+        inFooter
+            .filter(range -> !all.containsField(range.name()) && split.part().isEmpty())
+            .filter(
+                range ->
+                    !range.countsRows()
+                        || split.settings().columns().stream()
+                            .anyMatch(range.name()::equalsIgnoreCase));
     index.ifPresent(
         range ->
             top.add(

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.formats.records.RecordBatch;
+import tessera.formats.records.Schema;
 import tessera.formats.records.ValueType;
 
 /**
@@ -20,6 +21,10 @@ record RangeIndex(String name, long start, long stop, long step) {
   /** Only this is parsed, since the rest may have Python's NaN, which is not JSON. */
   private static final Pattern NAMED =
       Pattern.compile("\\{\\s*\"kind\":\\s*\"range\",\\s*\"name\":\\s*\"");
+
+  private static final Pattern ROW_NUMBERS =
+      Pattern.compile(
+          Schema.ROW_COUNTER.pattern() + "|(row|edge|link|record).?(id|idx|index|no|num.*)?");
 
   static Optional<RangeIndex> in(Map<String, String> metadata) throws IOException {
     String pandas = Objects.requireNonNullElse(metadata.get("pandas"), "");
@@ -39,6 +44,11 @@ record RangeIndex(String name, long start, long stop, long step) {
   /** A writer that filters or divides a frame leaves the index of the whole in each footer. */
   boolean fits(long rows) {
     return step != 0 && Math.ceilDiv(stop - start, step) == rows;
+  }
+
+  /** Whether it only numbers the rows, and so is a column only if it is asked for. */
+  boolean countsRows() {
+    return step == 1 && (start == 0 || start == 1) && ROW_NUMBERS.matcher(name).matches();
   }
 
   void fill(RecordBatch batch, RecordBatch.Column into, int record) {

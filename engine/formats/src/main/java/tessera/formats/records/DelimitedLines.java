@@ -42,8 +42,13 @@ final class DelimitedLines implements LineParser {
   }
 
   private int parseLine(byte[] text, int start, long base) {
-    int next = split(text, start);
-    if (fields.count == 0 || (text[start] == comment && sink.isComment(text, start, next))) {
+    boolean marked =
+        text[start] < 0
+            && TextWindow.isByteOrderMark(text, start)
+            && sink.skipsInnerByteOrderMarks();
+    int first = marked ? start + TextWindow.BYTE_ORDER_MARK_BYTES : start;
+    int next = split(text, first);
+    if (fields.count == 0 || (text[first] == comment && sink.isComment(text, first, next))) {
       return next;
     }
     if (!selection.accepts(fields.count)) {

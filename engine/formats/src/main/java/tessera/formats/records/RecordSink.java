@@ -81,6 +81,13 @@ public interface RecordSink {
     return false;
   }
 
+  /**
+   * Whether a line without names is read as source, target and weight, with no option saying so.
+   */
+  default boolean takesFirstFieldsAsEdge() {
+    return false;
+  }
+
   /** Whether any line may start with a byte-order mark, as when files were joined. */
   default boolean skipsInnerByteOrderMarks() {
     return false;

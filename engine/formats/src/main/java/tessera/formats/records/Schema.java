@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -15,6 +16,10 @@ import tessera.api.BadInputException;
  *     columns
  */
 public record Schema(String location, Format format, List<Field> fields, List<Field> nested) {
+  /** The names of columns that only count the rows. */
+  public static final Pattern ROW_COUNTER =
+      Pattern.compile("(?i)|#|unnamed.*|index|idx|n[or]\\.?|seq|line|row.?(id|num.*)");
+
   public enum Format {
     /** Lines of fields with spaces or tabs between them. */
     TEXT,

@@ -21,6 +21,13 @@ final class TabsOrBlanks {
           List.of(text.trim().split("[ \t]+", -1)));
     }
 
+    /** Whether it may be Hadoop's key and value, which hold two URLs and some text. */
+    boolean hasTextBesideUrls(List<Integer> ids) {
+      return fields.size() == 2
+          && ids.stream().allMatch(id -> at(words, id).contains("://"))
+          && ids.stream().anyMatch(this::differsIn);
+    }
+
     boolean differsIn(int column) {
       return !at(fields, column).equals(at(words, column));
     }
@@ -47,17 +54,18 @@ final class TabsOrBlanks {
         .noneMatch(line -> selection.columns().stream().anyMatch(line::differsIn))) {
       return true;
     }
+    List<Integer> ids = selection.columns().stream().limit(2).toList();
     boolean lacksIds =
         lines.stream()
             .allMatch(
                 line ->
-                    selection.columns().stream()
-                        .limit(2)
+                    ids.stream()
                         .map(column -> at(line.fields, column))
                         .anyMatch(id -> id.isEmpty() || (numericIds && id.contains(" "))));
     boolean evenFields = isEven(lines, Line::fields);
     boolean evenWords = isEven(lines, Line::words);
-    if (lacksIds || (evenWords && !evenFields)) {
+    long besideUrls = lines.stream().filter(line -> line.hasTextBesideUrls(ids)).count();
+    if (lacksIds || besideUrls == lines.size() || (evenWords && !evenFields)) {
       return false;
     }
     List<String> spaced =
@@ -68,7 +76,7 @@ final class TabsOrBlanks {
     // Hadoop puts a tab after the key, and a job may then write a target and its weight.
     boolean mayBeWeights =
         !spaced.isEmpty() && spaced.stream().allMatch(WORD_AND_NUMBERS.asMatchPredicate());
-    if (!evenWords && !mayBeWeights && (evenFields || !spaced.isEmpty())) {
+    if (!evenWords && !mayBeWeights && besideUrls == 0 && (evenFields || !spaced.isEmpty())) {
       return true;
     }
     throw new BadInputException(

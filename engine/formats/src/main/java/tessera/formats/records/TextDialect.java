@@ -45,6 +45,12 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   private static final Pattern TIME =
       Pattern.compile(
           "\\d\\d?[-/.]\\d\\d?[-/.]\\d{1,4} \\d\\d?:\\d\\d[:.\\d]*( ([-+]\\d\\d:?[034][05]|UTC|GMT|[AP]M)\\b)?");
+  private static final Pattern TWO_URLS = Pattern.compile(" *\\w+://\\S* +\\w+://");
+
+  /** What jobs write, here and in Hadoop and Spark, has no comments. */
+  private static final Pattern TSV_PART =
+      Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}\\.tsv(\\.[a-z0-9]+)?");
+
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
 
   static TextDialect of(OpenSplit input, TextFormat format, RecordSink sink) throws IOException {
@@ -64,11 +70,19 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
 
     String head = input.head(format.compression());
     String given = settings.syntax().separator();
+    boolean isOutput =
+        givenComment.isEmpty()
+            && !sink.hasNumericIds()
+            && settings.header() == FileInput.Header.ABSENT
+            && !head.startsWith("# ")
+            && TSV_PART.matcher(input.split.location()).matches();
     if (head.regionMatches(true, 0, MatrixMarket.BANNER, 0, MatrixMarket.BANNER.length())) {
       return new TextDialect(InputKind.MATRIX_MARKET, ' ', '%', false, false);
     } else if (NAMED_JSON.matcher(input.split.location()).matches()
         || JSON_OBJECT.matcher(head).lookingAt()) {
       return new TextDialect(InputKind.JSON, ' ', NO_COMMENT, false, false);
+    } else if (isOutput) {
+      comment = NO_COMMENT;
     } else if (givenComment.isEmpty() && sink.hasTextIds() && !format.csv()) {
       refuseOtherComments(input, head);
     }
@@ -80,6 +94,11 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         refuseUnsplitRows(input, lines);
       }
       return new TextDialect(InputKind.TEXT, separator, comment, false, false);
+    }
+    if (sink.takesFirstFieldsAsEdge()
+        && settings.header() == FileInput.Header.ABSENT
+        && settings.syntax().headerLine().isEmpty()) {
+      RowNumbers.refuseBeforeIds(input.split.location(), lines, separator);
     }
     boolean blank = separator == ' ' || separator == '\t';
     boolean quoted = !sink.keepsSpaces() && isQuoted(lines, settings);
@@ -93,7 +112,11 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
               + ": spaces cannot separate fields that hold texts; put tabs between them, or add --csv if the texts are in quotes");
     } else if (blank && !quoted && !settings.csv() && !(format.csv() && separator == '\t')) {
       return new TextDialect(
-          InputKind.TEXT, separator, comment == NO_COMMENT ? '#' : comment, false, false);
+          InputKind.TEXT,
+          separator,
+          comment == NO_COMMENT && !isOutput ? '#' : comment,
+          false,
+          false);
     } else if (blank && given.isEmpty()) {
       separator =
           format.namedTsv() || (!lines.isEmpty() && lines.getFirst().contains("\t")) ? '\t' : ' ';
@@ -188,9 +211,14 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
 
   /**
    * The spaces may all be in a later column, such as a title. Then every line has as many of
-   * another separator, from its first word on, but its first two words are not alike in that.
+   * another separator, from its first word on, but its first two words are not alike in that. A
+   * first word that mostly repeats is a source, and not a whole record.
    */
   private static char separatorBeforeText(List<String> lines) {
+    if (2 * lines.stream().map(line -> line.strip().split(" ", 2)[0]).distinct().count()
+        < lines.size()) {
+      return ' ';
+    }
     for (char other : ";|,".toCharArray()) {
       ToLongFunction<String> count =
           text ->
@@ -201,6 +229,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
             long[] inWords =
                 Stream.of((line.strip() + " ").split(" +", 3)).mapToLong(count).toArray();
             return !has(line, '\t')
+                && !TWO_URLS.matcher(line).lookingAt()
                 && count.applyAsLong(line) == expected
                 && inWords[0] > 1
                 && inWords[0] != inWords[1];

@@ -69,6 +69,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
             ? CsvReader.findRecordStart(input, dialect, first, split.start())
             : Math.max(first, split.start() - 1);
     TextWindow window = new TextWindow(input.bytesFrom(from), from, split.end());
+    checkEnd(window, input, dialect, sink);
     if (inLine) {
       window.skipLine(split.end());
     }
@@ -86,10 +87,21 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     TextDialect dialect = TextDialect.of(input, this, sink);
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
+      checkEnd(window, input, dialect, sink);
       window.skipByteOrderMark();
       readRecords(window, dialect, HeaderLine.read(window, dialect, input, sink), input, sink, log);
     } catch (IOException e) {
       throw input.damaged(compression.toString(), e);
+    }
+  }
+
+  /** A number or JSON with stray bytes is a bad record anyway, and whole lines stay as they are. */
+  private static void checkEnd(
+      TextWindow window, OpenSplit input, TextDialect dialect, RecordSink sink) {
+    if ((dialect.isCsv() || dialect.kind() == InputKind.TEXT)
+        && !sink.hasNumericIds()
+        && !input.rules.isEarlier()) {
+      window.checkEnd(input.split.location());
     }
   }
 

@@ -95,6 +95,8 @@ final class TextRows {
 
   private void readLine(long position) throws IOException {
     keyStart = keyEnd;
+    skipByteOrderMark();
+    long firstField = window.position();
     printable = separator == ' ' || separator == '\t';
     boolean keyIsMissing =
         (tabSeparated && window.buffer[window.cursor] == '\t')
@@ -106,7 +108,7 @@ final class TextRows {
       int start = window.cursor;
       if (start < window.filled
           && text[start] == comment
-          && (numericIds || window.position() == position)
+          && (numericIds || window.position() == firstField)
           && sink.isComment(text, start, endOfField(text, start))) {
         break;
       }
@@ -144,6 +146,19 @@ final class TextRows {
     if (!ended) {
       batch.flush();
       window.skipLine(Long.MAX_VALUE);
+    }
+  }
+
+  private void skipByteOrderMark() throws IOException {
+    if (window.buffer[window.cursor] >= 0 || !sink.skipsInnerByteOrderMarks()) {
+      return;
+    }
+    if (window.limit <= window.cursor
+        && window.filled - window.cursor <= TextWindow.BYTE_ORDER_MARK_BYTES) {
+      extend();
+    }
+    if (TextWindow.isByteOrderMark(window.buffer, window.cursor)) {
+      window.cursor += TextWindow.BYTE_ORDER_MARK_BYTES;
     }
   }
 

@@ -3,6 +3,8 @@ package tessera.formats.records;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.Optional;
+import tessera.api.BadInputException;
 
 /**
  * A cursor in a stream of text, with whole lines ahead of it in a buffer that is small enough to
@@ -21,6 +23,7 @@ final class TextWindow {
   /** Room after the text for a missing last newline, and for wide loads. */
   private static final int SLACK_BYTES = 1 + RecordBatch.PADDING_BYTES;
 
+  private static final byte CTRL_Z = 0x1a;
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   private final InputStream text;
@@ -34,6 +37,9 @@ final class TextWindow {
   int filled;
 
   private boolean exhausted;
+
+  /** The file, if its end is {@linkplain #checkEnd checked}. */
+  private Optional<String> checkedFile = Optional.empty();
 
   /** Where the buffer's first byte lies in the whole text. */
   private long base;
@@ -65,6 +71,14 @@ final class TextWindow {
   void skipByteOrderMark() throws IOException {
     extend();
     cursor = startsWithByteOrderMark(buffer) ? BYTE_ORDER_MARK_BYTES : 0;
+  }
+
+  /**
+   * Keeps what follows the text out of its last field. The Ctrl-Z of DOS ends the line, and the
+   * zeros that a crash or an unfinished download leaves are refused. Call it before any read.
+   */
+  void checkEnd(String location) {
+    checkedFile = Optional.of(location);
   }
 
   /** Hands over the lines that begin before {@code end}. */
@@ -154,6 +168,7 @@ final class TextWindow {
     int before = filled;
     filled += text.readNBytes(buffer, filled, capacity - filled);
     exhausted = filled < capacity;
+    boolean marked = exhausted && checkedFile.isPresent() && replaceEndMarks(checkedFile.get());
     if (exhausted && filled > 0 && buffer[filled - 1] != '\n') {
       buffer[filled++] = '\n';
     }
@@ -161,6 +176,19 @@ final class TextWindow {
     while (limit > 0 && buffer[limit - 1] != '\n') {
       limit--;
     }
-    return filled > before;
+    return filled > before || marked;
+  }
+
+  private boolean replaceEndMarks(String location) {
+    if (filled > 0 && buffer[filled - 1] == 0) {
+      throw new BadInputException(
+          location
+              + ": it ends in NUL bytes, as a file that was not written to its end does; copy it again, or remove them");
+    }
+    int end = filled;
+    while (end > 0 && buffer[end - 1] == CTRL_Z) {
+      buffer[--end] = '\n';
+    }
+    return end < filled;
   }
 }

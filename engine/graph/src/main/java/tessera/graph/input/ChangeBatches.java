@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
@@ -52,6 +53,13 @@ public final class ChangeBatches {
   private static final Pattern DATE_AND_PART =
       Pattern.compile(
           "((?:19|20)[0-9]{2}[-_.]?[01][0-9][-_.]?[0-3][0-9])[-_](?:[0-9]{3}|[0-9]{5}|0[0-9]{9,})$");
+
+  private static final Pattern PART_WORD =
+      Pattern.compile("(?i)(?<![a-z])(?:part|shard|chunk|bucket)(?![a-z])");
+
+  /** As in {@code _01_of_02}, or Redshift's slice in {@code _0001_part_00}. */
+  private static final Pattern PART_NUMBER =
+      Pattern.compile("(?i)[-_][0-9]+[-_]?of[-_]?[0-9]|_?00[0-9]{2}_part_[0-9]");
 
   /** This may number a part, or be just after midnight. */
   private static final Pattern TIME_OR_PART = Pattern.compile(".*[-_](?:00)?0001");
@@ -135,7 +143,11 @@ public final class ChangeBatches {
         DATED
             .matcher(bare)
             .results()
-            .map(found -> bare.equals(spelt) ? found.group() : found.group("day"))
+            .map(
+                found ->
+                    bare.equals(spelt) && !isOfPart(bare, found)
+                        ? found.group()
+                        : found.group("day"))
             .findFirst();
     if (date.filter(TIME_OR_PART.asMatchPredicate()).isPresent()) {
       return date.get() + UNORDERED;
@@ -151,6 +163,12 @@ public final class ChangeBatches {
                     .map(found -> found.group() + UNORDERED)
                     .findFirst())
         .orElse("");
+  }
+
+  /** Whether what follows a date in a name is one part's number or time, and not its batch's. */
+  private static boolean isOfPart(String name, MatchResult date) {
+    return PART_WORD.matcher(name.substring(0, date.start())).find()
+        || PART_NUMBER.matcher(name.substring(date.end("day"))).lookingAt();
   }
 
   private static String sortable(String time) {

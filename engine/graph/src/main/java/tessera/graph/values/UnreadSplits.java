@@ -32,6 +32,9 @@ abstract class UnreadSplits implements KernelInput {
     this.source = source;
   }
 
+  /** Throws if the files cannot be what was meant. */
+  void check(List<Split> listed) {}
+
   /** Those of a partition that this worker owns. */
   public List<Split> splitsOf(int partition) {
     return splits.of(partition).stream().map(OwnedSplits.Held::split).toList();
@@ -39,7 +42,14 @@ abstract class UnreadSplits implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    Scan.Source files = splitBytes -> List.of(source.split(input, splitBytes));
+    Scan.Source files =
+        splitBytes -> {
+          List<Split> listed = source.split(input, splitBytes);
+          if (recorded.isEmpty()) {
+            check(listed);
+          }
+          return List.of(listed);
+        };
     if (recorded.isPresent()) {
       Layout layout = Layout.decode(recorded.get().layout());
       OwnedSplits.reload(steps, files, layout, input.name());

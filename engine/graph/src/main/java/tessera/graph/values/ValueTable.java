@@ -1,6 +1,10 @@
 package tessera.graph.values;
 
 import java.io.IOException;
+import java.util.List;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import tessera.api.BadInputException;
 import tessera.api.DoubleTable;
 import tessera.api.FileInput;
 import tessera.core.input.LocalFiles;
@@ -19,11 +23,35 @@ import tessera.protocol.Placement;
 
 /** An earlier job's results, or a list of ids. */
 public final class ValueTable extends UnreadSplits {
+  private static final Pattern SET = Pattern.compile("(?i)(?<=/)set=[^/]*(?=/)");
+
   private final VertexValues values;
 
   public ValueTable(VertexValues values, EdgeReader source, LocalFiles files) {
     super(values.name(), FileInput.of(values.location()), source, files);
     this.values = values;
+  }
+
+  @Override
+  void check(List<Split> listed) {
+    List<String> sets =
+        listed.stream()
+            .flatMap(
+                split ->
+                    SET
+                        .matcher(split.location())
+                        .results()
+                        .map(MatchResult::group)
+                        .reduce((_, inner) -> inner)
+                        .stream())
+            .distinct()
+            .limit(2)
+            .toList();
+    if (values.idsOnly() && sets.size() > 1) {
+      throw new BadInputException(
+          "%s: %s would be read as one list; name one of them, or write each set's name in rows of set, id and weight"
+              .formatted(values.location(), String.join(" and ", sets)));
+    }
   }
 
   @Override

@@ -1,0 +1,130 @@
+package tessera.jobs;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.jobs.pagerank.PageRank;
+import tessera.testkit.JobResult;
+import tessera.testkit.JobTester;
+
+/** Text that would pass for other records is read as it is meant, or refused. */
+class AmbiguousTextTest {
+  private final JobTester tester = new JobTester().crashRuns(0).workers(2);
+
+  private JobResult rank(String options) {
+    return tester.run(PageRank::new, ("--iterations 1 --input " + options).split(" "));
+  }
+
+  private static String lines(int count, IntFunction<String> line) {
+    return IntStream.range(0, count).mapToObj(line).collect(joining("\n", "", "\n"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new_url,old_url~3,2",
+        "new,old~3,2",
+        "canonical,url~3,2",
+        "finalUrl,status,originalUrl~3,301,2",
+        "old_url,new_url~2,3"
+      })
+  void redirectsLeadFromTheOldColumnToTheNew(String table) {
+    tester.file("links", "1 2\n").file("moved.csv", table.replace('~', '\n'));
+
+    assertThat(rank("links --ids text --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
+    assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links", "links --rows", "links.csv"})
+  void finalCtrlZIsNoPartOfTheLastId(String input) {
+    tester.file("links", "a b\nb a\032").file("links.csv", "a,b\r\nb,a\r\n\032\032");
+
+    assertThat(rank(input + " --ids text").byKey()).containsOnlyKeys("a", "b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links", "links --rows", "links.csv"})
+  void textThatEndsInZerosIsRefused(String input) {
+    tester.file("links", "a b\nb a\0\0\0").file("links.csv", "a,b\nb,a\0");
+
+    assertThatThrownBy(() -> rank(input + " --ids text")).hasMessageContaining("ends in NUL");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links", "links --rows"})
+  void joinedFilesMayEachStartWithAByteOrderMark(String input) {
+    tester.file("links", "a b\n\ufeffb a\n\ufeff# comment\na b\n");
+
+    assertThat(rank(input + " --ids text").byKey()).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void firstRedirectMayLeadFromASourceToATarget() {
+    tester.file("links", "a Source_code\n").file("moved", "Source_code Target_code\n");
+
+    assertThat(rank("links --ids text --redirects moved").byKey()).containsKey("Target_code");
+  }
+
+  @Test
+  void seedsInDirectoriesOfSeveralSetsAreNotRankedAsOne() {
+    tester.file("links", "1 2\n").file("seeds/set=a/list", "1\n").file("seeds/set=b/list", "2\n");
+
+    assertThat(rank("links --seeds seeds/set=b").byKey()).containsEntry("1", "0.0");
+    assertThatThrownBy(() -> rank("links --seeds seeds")).hasMessageContaining("set=a and set=b");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links.csv", "links.csv --weighted", "links.csv --ids text"})
+  void rowNumbersBeforeTwoIdsAreNotTakenForSources(String input) {
+    tester.file("links.csv", lines(40, row -> row + "," + row / 4 + "," + row * 7 % 10));
+
+    assertThat(rank(input + " --columns 1,2").byKey()).hasSize(10);
+    assertThat(rank(input + " --columns 0,1,2").byKey()).hasSize(40);
+    assertThatThrownBy(() -> rank(input)).hasMessageContaining("counts the rows");
+  }
+
+  @Test
+  void weightedGraphsWithOneLinkForEachPageAreRead() {
+    tester.file("ring", lines(40, page -> page + " " + (page + 1) % 40 + " " + page * 7 % 40));
+    tester.file("tree", lines(40, page -> page + " " + page / 2 + " " + (1 + page % 5)));
+    tester.file("nearest", lines(40, page -> page + " " + page * 7 % 40 + " " + page + ".5"));
+
+    assertThat(rank("ring --input tree --input nearest --weighted").byKey()).hasSize(40);
+  }
+
+  @Test
+  @Tag("known-bug")
+  void rowNumbersOfAShortFileAreNotTakenForSources() {
+    tester.file("links.csv", "0,5,7\n1,7,5\n");
+    Map<String, String> ranks = rank("links.csv").byKey();
+
+    assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("5", "7"));
+  }
+
+  @Test
+  void partOfTsvOutputHasNoComments() {
+    tester.file("out/part-00000.tsv", "#top\ta\na\tb\n");
+
+    assertThat(rank("out --ids text --comment #").byKey()).containsOnlyKeys("a", "b");
+    assertThat(rank("out --ids text").byKey()).containsOnlyKeys("#top", "a", "b");
+  }
+
+  @Test
+  @Tag("known-bug")
+  void partOfTsvOutputKeepsTheSpacesAroundAnId() {
+    tester.file("out/part-00000.tsv", "a \tb\na\tb\n");
+    JobResult result = rank("out --ids text --output-format tsv");
+
+    assertThrows(AssertionError.class, () -> assertThat(result.lines()).hasSize(3));
+  }
+}
