@@ -211,6 +211,9 @@ def kept_graph_in_a_store(setting):
         for words in column, ("import", *WEB, "--changes", web.new_edges(500)[1]):
             _await_store(jobs)
             _lose_the_result(setting, cluster, jobs, words)
+            back = cluster.commands.run("graph", "rollback", "web")
+            what = f"a graph that the store has does not go back: {back.stderr}"
+            cluster.recorder.claim("no-silent-fallback", back.returncode, what)
             web.read_columns()
         web.read_links()
 

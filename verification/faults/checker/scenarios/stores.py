@@ -183,7 +183,12 @@ def tables_in_a_store(setting):
             waited = '"published"' not in events.read_text()
             cluster.recorder.claim("store", waited, "nothing is published without the store")
         publishing.join()
-        _take_disks_out(cluster, draw)
+        with away(files):
+            _take_disks_out(cluster, draw)
+            read_for(SECONDS_OF_TEMPTATION)
+            saved = _saved(cluster, "editions")
+            told = any(each["lost_files"] for each in saved)
+            cluster.recorder.claim("no-silent-fallback", told, f"status shows the loss: {saved}")
         read_for(15)
         whole = wait_until(editions.export, SECONDS_TO_COPY, 1)
         cluster.recorder.claim("published-is-saved", whole, "it is whole without any old disk")

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import tessera.core.metadata.JobMetadata;
@@ -39,6 +40,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private final Cluster cluster;
   private final DurableCopies copies;
   private final RepairCheck repairs;
+  private final AnsweredCalls answered;
   private final Map<String, Saved> byJob = new TreeMap<>();
   private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
   private final Map<String, Long> roundsAnnounced = new HashMap<>();
@@ -73,6 +75,12 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     repairs = new RepairCheck(cluster, damage, copies);
     world.addObserver(this);
     world.addObserver(copies);
+    answered =
+        new AnsweredCalls(
+            cluster,
+            job ->
+                Optional.ofNullable(byJob.get(job)).map(saved -> saved.manifest.id()).orElse(0L));
+    world.addObserver(answered);
   }
 
   /** Whether faults destroyed more copies than the job's checkpoint could lose. */
@@ -244,7 +252,8 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     world.reach("a job turned to the copy in its store");
     if (before.serves
         && before.manifest.id() != after.id()
-        && !read(StoreCopy.Recorded.class, StoreCopy.KEY + before.job).complete()) {
+        && (answered.anyIsLaterThan(before.spec.name(), after.id())
+            || !read(StoreCopy.Recorded.class, StoreCopy.KEY + before.job).complete())) {
       broken("%s went back to its store by itself", before.spec.name());
     }
     noteUnrecoverable(List.of(before));

@@ -1,0 +1,52 @@
+package tessera.simulation.invariant;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
+
+/** What the replies on the network show of the checkpoints that clients have been answered from. */
+final class AnsweredCalls implements Observer {
+  private record Attempt(Machine client, long id) {}
+
+  private record Sent(String job, long afterCheckpoint) {}
+
+  private final Cluster cluster;
+  private final ToLongFunction<String> recordedCheckpoint;
+  private final Map<Attempt, Sent> open = new HashMap<>();
+  private final Map<String, Long> answeredAfter = new HashMap<>();
+
+  AnsweredCalls(Cluster cluster, ToLongFunction<String> recordedCheckpoint) {
+    this.cluster = cluster;
+    this.recordedCheckpoint = recordedCheckpoint;
+  }
+
+  /** Whether a call was served that had been sent only after this checkpoint was recorded. */
+  boolean anyIsLaterThan(String job, long checkpoint) {
+    return answeredAfter.getOrDefault(job, 0L) >= checkpoint;
+  }
+
+  @Override
+  public void sent(Machine from, Machine to, ByteBuffer frame) {
+    if (cluster.isWorker(from) || cluster.isWorker(to)) {
+      return;
+    }
+    Message message = Frames.decode(frame).message();
+    if (message instanceof Message.ClientRequest(long id, Request.Call call)) {
+      open.put(
+          new Attempt(from, id), new Sent(call.job(), recordedCheckpoint.applyAsLong(call.job())));
+    } else if (message instanceof Message.ClientReply(long id, Reply reply)) {
+      Sent call = open.remove(new Attempt(to, id));
+      if (call != null && reply instanceof Reply.Served) {
+        answeredAfter.merge(call.job, call.afterCheckpoint, Math::max);
+      }
+    }
+  }
+}
