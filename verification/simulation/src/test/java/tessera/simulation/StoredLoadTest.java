@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -145,8 +146,15 @@ class StoredLoadTest {
   @Test
   @Tag("known-bug")
   void loadThatIsDoneAgainCountsAsLost() {
-    double usual = number(run("text", (_, _) -> {}), "loaded", "at");
-    long late = (long) (0.8 * usual * SECOND);
+    AtomicLong firstRound = new AtomicLong();
+    SingleJobRun.Ending calm =
+        run(
+            "text",
+            (cluster, job) ->
+                job.onRound(1, () -> firstRound.set(cluster.world().eventQueue().now())));
+    double usual = number(calm, "loaded", "at");
+    // The job's clock starts later than the world's.
+    long late = firstRound.get() - (long) ((number(calm, "round", "at") - 0.7 * usual) * SECOND);
 
     SingleJobRun.Ending ending =
         run(
