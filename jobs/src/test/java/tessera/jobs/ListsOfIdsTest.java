@@ -70,6 +70,23 @@ class ListsOfIdsTest {
     assertThat(rank(links + " --seeds list" + suffix).byKey()).containsEntry("c", "0.0");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --ids text", " --distinct"})
+  void removedIdsThatMatchNoSourceAreCounted(String option) {
+    tester.file("links", "1 2\n2 3\n5 1\n").file("some", "2\n2\n4\n4\n9\n").file("all", "2\n2\n");
+    assertThat(rank("links --removed all" + option).notes())
+        .noneMatch(note -> note.contains("--removed"));
+    assertThat(rank("links --removed some" + option).notes())
+        .anyMatch(note -> note.startsWith("2 ids in --removed"));
+  }
+
+  @Test
+  void removedIdsThatMatchNoSourceAreCountedBeforeGrouping() {
+    tester.file("links", "http://a/ http://b/\n").file("gone", "http://a/x\n");
+    assertThat(rank("links --by host --removed gone").notes())
+        .anyMatch(note -> note.startsWith("1 ids in --removed"));
+  }
+
   @Test
   void aListOfNumbersStaysTextAndIsNotToldToAddAHeader() {
     tester

@@ -142,6 +142,10 @@ final class Loader {
       beforeReversing = Optional.of(plan(rows, speeds, false).cut.partitioning());
       rows = shaped(rows, beforeReversing.get());
       shaped = countShaped(rows.getFirst().stage());
+      if (input.changes().removed().isPresent()) {
+        RowStage.noteUnmatchedRemovals(
+            stages, unshaped(scanned.rows(), beforeReversing.get()), () -> {});
+      }
     }
     Plan plan = plan(rows, speeds, true);
     RangePartitioner.Cut cut = fixedRanges.map(plan.cut::withRangesOf).orElse(plan.cut);
@@ -149,6 +153,9 @@ final class Loader {
     finalRows = rows;
     Stage built = built(partitioning);
     stages.use(built);
+    if (input.changes().removed().isPresent() && !buildsTwice(input)) {
+      RowStage.noteUnmatchedRemovals(stages, built, () -> stages.place(built, placement::ownerOf));
+    }
     // Weighted sums are rounded differently, so weights that changes have replaced must not count.
     boolean hasWeights =
         plan.hasWeights && (input.changes().locations().isEmpty() || hasWeights(built));
@@ -330,8 +337,13 @@ final class Loader {
         input.edgeOptions().links().shaping().internalWeight() == 1
             ? 0
             : source.distributeHosts(stages);
-    Stage built = PartitionStages.build(rows, partitioning, placement.partitions()).stored();
-    return List.of(PartitionStages.shape(built.preferring(placement::ownerOf), hosts, placement));
+    return List.of(PartitionStages.shape(unshaped(rows, partitioning), hosts, placement));
+  }
+
+  private Stage unshaped(List<RowStage> rows, Partitioning partitioning) {
+    return PartitionStages.build(rows, partitioning, placement.partitions())
+        .stored()
+        .preferring(placement::ownerOf);
   }
 
   private RuleCounts countShaped(Stage shaped) throws IOException {

@@ -76,7 +76,10 @@ final class PartitionStages {
     return stage;
   }
 
-  /** A task for each partition, whose result is its {@link StoredRows}. */
+  /**
+   * A task for each partition, whose result is its {@link StoredRows}. It reports how many removed
+   * ids had no row, if any had none.
+   */
   static Stage build(List<RowStage> rows, Partitioning partitioning, int partitions) {
     Stage stage =
         Stage.of(BUILD, Wire.encode(Build.class, new Build(rows.size(), partitioning)), partitions);
@@ -145,7 +148,10 @@ final class PartitionStages {
         int range = ranges.rangeOfPartition(task.index());
         if (range >= 0) {
           Extent sources = sourcesOf(range);
-          merger.merge(blocksOf(task, command.inputs, sources), sources, task);
+          long unmatched = merger.merge(blocksOf(task, command.inputs, sources), sources, task);
+          if (unmatched > 0) {
+            return Wire.encode(Long.class, unmatched);
+          }
         }
         return new byte[0];
       }

@@ -1,13 +1,16 @@
 package tessera.graph.load;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.stage.Stage;
+import tessera.core.stage.Stages;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.rows.Extent;
 import tessera.graph.rows.StoredRows;
+import tessera.protocol.Wire;
 
 /**
  * A stage each of whose tasks writes rows through a {@link tessera.graph.rows.RowWriter}.
@@ -30,6 +33,32 @@ public record RowStage(Stage stage, List<Extent> extents) {
     int[] tasks = IntStream.range(0, starts.length).toArray();
     return PartitionStages.build(rows, new Partitioning(0, 0, -1, starts, tasks), tasks.length)
         .stored();
+  }
+
+  /**
+   * Tells the user how many ids of {@code --removed} a stage of merged rows did not find.
+   *
+   * @param prepare runs first, unless an earlier epoch has told the user
+   */
+  public static void noteUnmatchedRemovals(Stages stages, Stage merged, Runnable prepare)
+      throws IOException {
+    stages.decide(
+        "unmatched removals",
+        merged.identity(),
+        Long.class,
+        () -> {
+          prepare.run();
+          long ids =
+              stages.summaries(merged).stream()
+                  .mapToLong(each -> each.length == 0 ? 0 : Wire.decode(Long.class, each))
+                  .sum();
+          if (ids > 0) {
+            stages.note(
+                "%d ids in --removed are no page with links of its own, and remove nothing; if that is unexpected, check their spelling"
+                    .formatted(ids));
+          }
+          return ids;
+        });
   }
 
   /** Makes this an input of a stage that has a task for each partition. */

@@ -161,6 +161,9 @@ final class Groups {
               grouped.identity(),
               Skipped.class,
               () -> checkBadRecords(grouped));
+      if (input.changes().removed().isPresent()) {
+        RowStage.noteUnmatchedRemovals(stages, merged(scanned.rows()), () -> {});
+      }
       Map<String, Long> counts = new TreeMap<>(scanned.counts());
       counts.merge("bad_records", skipped.noGroup, Long::sum);
       counts.putAll(skipped.ruleCounts().byName());
@@ -185,10 +188,14 @@ final class Groups {
       return parts.version();
     }
 
+    private Stage merged(List<RowStage> rows) throws IOException {
+      return RowStage.merged(rows, Arrays.stream(pageIds.firstIds()).distinct().toArray());
+    }
+
     /** Each task takes the pages of a bucket. */
     private Stage grouped(List<RowStage> rows) throws IOException {
       long function = distribute();
-      Stage merged = RowStage.merged(rows, Arrays.stream(pageIds.firstIds()).distinct().toArray());
+      Stage merged = merged(rows);
       return Stage.of(GROUP, new byte[0], merged.tasks())
           .identifiedBy(function)
           .reading(merged, task -> new int[] {task});

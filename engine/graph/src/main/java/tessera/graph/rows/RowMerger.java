@@ -37,9 +37,9 @@ public final class RowMerger {
 
   /**
    * Writes to a task's result the rows of the blocks whose sources are in the extent. Newer rows
-   * replace older ones.
+   * replace older ones. Returns how many ids to be removed had no row.
    */
-  public void merge(List<StoredBlock> blocks, Extent wanted, Task task) throws IOException {
+  public long merge(List<StoredBlock> blocks, Extent wanted, Task task) throws IOException {
     Partition partition = new Partition(wanted, task);
     SortedMap<Integer, List<StoredBlock>> levels =
         blocks.stream()
@@ -48,9 +48,9 @@ public final class RowMerger {
                 Collectors.groupingBy(StoredBlock::precedence, TreeMap::new, Collectors.toList()));
     if (levels.tailMap(1).isEmpty()) {
       partition.addLevel(levels.getOrDefault(0, List.of()));
-    } else {
-      partition.addLevels(levels);
+      return 0;
     }
+    return partition.addLevels(levels);
   }
 
   private final class Partition {
@@ -84,7 +84,7 @@ public final class RowMerger {
       }
     }
 
-    void addLevels(SortedMap<Integer, List<StoredBlock>> levels) throws IOException {
+    long addLevels(SortedMap<Integer, List<StoredBlock>> levels) throws IOException {
       for (var level : levels.entrySet()) {
         level.setValue(mergeUntilOverlapFits(level.getValue()));
       }
@@ -95,6 +95,8 @@ public final class RowMerger {
             new RowOverlay(merged, open(level.getValue()), removes, weighted, limits.blockSize());
       }
       write(merged, this::store);
+      // Removals are the last level.
+      return merged instanceof RowOverlay last ? last.unmatched() : 0;
     }
 
     private void store(RowBatch block) {

@@ -1,6 +1,7 @@
 package tessera.graph.rows;
 
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /** Merges older and newer rows. A source that has newer rows loses its older ones. */
 final class RowOverlay implements RowCursor {
@@ -35,6 +36,11 @@ final class RowOverlay implements RowCursor {
   private final RowBatch batch;
   private final int batchSize;
 
+  private long unmatched;
+
+  /** The newer source that was last matched or counted. It may have several rows. */
+  private OptionalLong lastSeen = OptionalLong.empty();
+
   /** If {@code removes} is set, the newer rows are left out as well. */
   RowOverlay(RowCursor older, RowCursor newer, boolean removes, boolean weighted, int batchSize) {
     this.batchSize = batchSize;
@@ -56,6 +62,9 @@ final class RowOverlay implements RowCursor {
       int order =
           !hasNewer ? -1 : !hasOlder ? 1 : Long.compareUnsigned(older.source(), newer.source());
       if (order == 0) {
+        if (removes) {
+          lastSeen = OptionalLong.of(older.source());
+        }
         older.row++;
       } else if (order < 0) {
         advance(older, newer, true);
@@ -71,12 +80,23 @@ final class RowOverlay implements RowCursor {
     return batch;
   }
 
+  /** How many distinct ids to be removed had no older row, so far. */
+  long unmatched() {
+    return unmatched;
+  }
+
   /** Passes the rows of one side's batch that lie below the other side's next source. */
   private void advance(Side side, Side other, boolean keep) {
     RowBatch rows = side.cursor.batch();
     int end = other.ended ? side.end : rows.firstRowAbove(other.source() - 1, side.row);
     if (keep) {
       batch.addRows(rows, side.row, end);
+    } else {
+      for (int row = side.row; row < end; row++) {
+        OptionalLong source = OptionalLong.of(rows.sources[row]);
+        unmatched += source.equals(lastSeen) ? 0 : 1;
+        lastSeen = source;
+      }
     }
     side.row = end;
   }
