@@ -112,6 +112,14 @@ class AmbiguousTextTest {
   }
 
   @Test
+  @Tag("known-bug")
+  void numbersMayHaveASpaceBetweenThemAfterLinesWithTabsAlone() {
+    tester.file("links", "1\t2\t5\t6\n".repeat(70) + "3 4\t5\t6\n");
+
+    assertThatThrownBy(() -> rank("links --columns 0,1")).hasMessageContaining("links:71");
+  }
+
+  @Test
   void partOfTsvOutputHasNoComments() {
     tester.file("out/part-00000.tsv", "#top\ta\na\tb\n");
 
