@@ -22,7 +22,9 @@ Date: 2027-01-09. Status: standing.
 
 The model takes holding and letting go to happen at both partners at once. `VoteGuardTest` covers partners that disagree.
 
-**The cost.** If two members have been silent for a minute, and then return just as two others die, the third waits for one of its partners.
+**The cost.** If two members have been silent for a minute, and then return just as two others die, the third waits for one of its partners. 0.2.0 went on, and an independent check showed the difference (`five-stop-without-two-after-a-long-pause`).
+No rule gives both. A member that broke its promise could lose its disk, and the partners, if they were only cut off, would then vouch for it and drop its writes.
+The constraint stays because the old stop took two dead machines and a plain restart, while this one takes four of five down at once.
 
 ## Four of five after a loss of power
 

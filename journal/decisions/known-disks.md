@@ -32,7 +32,7 @@ In each row the nodes that are up see the same in both columns, so whatever they
 | Two disks went back in place, as snapshots of block devices do, the third controller was behind, and the workers that know are away | Power was lost, and some workers never return |
 | Two disks are lost, and only workers that the third controller never knew saw the later records | Two disks are lost while all three were up, and every known worker is back |
 
-Records that 0.2.0 wrote name no disks, so the first leader after that upgrade does not wait either.
+Records that 0.2.0 wrote name no disks, so the first leader after that upgrade does not wait either (`upgrade-serves-an-old-table-as-current`). That can be fixed, from the recorded names of the workers, but has not been tried.
 
 ## Two lost disks while one of three controllers is down
 

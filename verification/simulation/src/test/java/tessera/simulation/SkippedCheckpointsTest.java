@@ -55,7 +55,9 @@ class SkippedCheckpointsTest {
       BooleanSupplier recovered =
           () -> job.events().stream().anyMatch(event -> event.kind().equals("recovery"));
       assertThat(world.eventQueue().runUntil(recovered, PATIENCE)).isTrue();
+      world.eventQueue().runFor(30 * SECOND);
       assertThat(savedRounds(job)).containsExactly(1L);
+      assertThat(saved.fewestCopies("job")).isEqualTo(3);
     }
   }
 

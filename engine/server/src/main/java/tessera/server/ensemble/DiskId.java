@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
@@ -17,6 +18,7 @@ import tessera.net.cluster.DurableFiles;
  */
 final class DiskId {
   private static final Logger LOG = LoggerFactory.getLogger(DiskId.class);
+  private static final long CLOCK_STEP_MILLIS = 1000;
 
   private final Path files;
   private final Path file;
@@ -38,8 +40,11 @@ final class DiskId {
     try (DirectoryStream<Path> snapshots = Files.newDirectoryStream(files, "snapshot.*")) {
       if (saved.isPresent()
           && DurableFiles.readSealed(inode).equals(Optional.of(presentInode()))
-          && snapshots.iterator().hasNext()) {
+          && snapshots.iterator().hasNext()
+          && logsAreIntact()) {
         id = Long.parseLong(saved.get());
+        // So that it differs from any earlier backup, whose logs may never change again.
+        save();
         return;
       }
     }
@@ -49,13 +54,37 @@ final class DiskId {
   void renew() throws IOException {
     id = ThreadLocalRandom.current().nextLong();
     Files.deleteIfExists(file);
+    save();
+  }
+
+  private void save() {
     try {
       DurableFiles.writeSealed(file, Long.toString(id));
       DurableFiles.writeSealed(inode, presentInode());
     } catch (IOException e) {
       // A member whose disk is full must still tell the others how far its history reaches.
-      LOG.debug("the disk gets another id at the next start: {}", e.toString());
+      LOG.debug("the disk may get another id at the next start: {}", e.toString());
     }
+  }
+
+  /**
+   * Tools like rsync put back only the files that differ, with their old times of modification.
+   * ZooKeeper only ever writes to a log, which sets the time of change to the same. It allocates
+   * each log ahead, so a shorter one was cut.
+   */
+  private boolean logsAreIntact() throws IOException {
+    boolean any = false;
+    try (DirectoryStream<Path> logs = Files.newDirectoryStream(files, "log.*")) {
+      for (Path log : logs) {
+        FileTime changed = (FileTime) Files.getAttribute(log, "unix:ctime");
+        if (changed.toMillis() - Files.getLastModifiedTime(log).toMillis() > CLOCK_STEP_MILLIS
+            || Files.size(log) < ZooKeeperSettings.LOG_STEP_KIB * 1024L) {
+          return false;
+        }
+        any = true;
+      }
+    }
+    return any;
   }
 
   private String presentInode() throws IOException {

@@ -74,7 +74,7 @@ final class RecoveryRequester {
     return allPlanTheSame() && others.stream().allMatch(other -> other.insisting);
   }
 
-  /** Whether another member has been seen to serve as one of five. */
+  /** Whether another member is known to have served as one of five. */
   boolean hasGrown() {
     return grown;
   }
@@ -167,8 +167,11 @@ final class RecoveryRequester {
       refusing = false;
       planned = answer.memberState().isPresent() ? answer.planned() : 0;
       insisting = answer.insisting();
+      // Only a member that has served holds a constraint.
       grown |=
-          answer.members() > 3 && answer.memberState().filter(MemberState::serving).isPresent();
+          answer.members() > 3
+              && (answer.held().isPresent()
+                  || answer.memberState().filter(MemberState::serving).isPresent());
       synchronized (guard) {
         answering = answer.memberState().isPresent() && answer.members() == guard.members();
         diskless = !answering;

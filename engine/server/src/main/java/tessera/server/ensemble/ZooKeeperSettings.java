@@ -19,6 +19,9 @@ public final class ZooKeeperSettings {
   /** The slowest disk that is waited for, while it takes a snapshot. */
   static final int SNAPSHOT_BYTES_PER_TICK = 400 << 10;
 
+  /** How much of a log is allocated at a time. */
+  static final int LOG_STEP_KIB = 1024;
+
   private static volatile @Nullable QuorumTls tls;
 
   private ZooKeeperSettings() {}
@@ -33,7 +36,7 @@ public final class ZooKeeperSettings {
     set("ssl.quorum.hostnameVerification", "false");
     // Catching up from the leader's log loses writes when that log has a gap; see DataDirectory.
     set("forceSnapshotSync", "true");
-    set("preAllocSize", "1024");
+    set("preAllocSize", String.valueOf(LOG_STEP_KIB));
     // A few logs of this size are kept, and a job that serves writes a manifest many times a
     // second.
     set("snapSizeLimitInKb", "16384");

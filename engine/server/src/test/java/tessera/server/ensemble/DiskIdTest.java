@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,7 @@ class DiskIdTest {
         files.resolve("disk-id-inode"),
         Files.getAttribute(id, "unix:ino") + " " + Files.getAttribute(id, "unix:ctime"));
     Files.createFile(files.resolve("snapshot.0"));
+    Files.write(files.resolve("log.1"), new byte[1 << 20]);
     assertThat(load()).isEqualTo(-77);
   }
 
@@ -50,6 +52,22 @@ class DiskIdTest {
     }
 
     assertThat(load()).isNotEqualTo(-77);
+  }
+
+  @Test
+  void logThatAloneWasPutBackGivesANewId() throws IOException {
+    Files.setLastModifiedTime(files.resolve("log.1"), FileTime.fromMillis(0));
+
+    assertThat(load()).isNotEqualTo(-77);
+  }
+
+  @Test
+  void logThatWasEmptiedOrDeletedGivesANewId() throws IOException {
+    Files.write(files.resolve("log.1"), new byte[0]);
+    long emptied = load();
+    Files.delete(files.resolve("log.1"));
+
+    assertThat(emptied).isNotIn(-77L, load());
   }
 
   @Test
