@@ -2,7 +2,7 @@
 
 Date: 2027-01-08. Status: standing.
 
-The bugs that have a test are in [the known issues](../docs/known-issues.md). Those here have none yet. Most come from reading the code, so confirm each first.
+The bugs that have a test are in [the known issues](../README.md#known-issues). Those here have none yet. Most come from reading the code, so confirm each first.
 
 ## Limits of fixes, with no test
 
