@@ -16,6 +16,8 @@ This page is written by journal/make-index.
 - [Bounding what a client can make a server hold](decisions/client-limits.md)
 - [How a client finds the leader](decisions/client.md)
 - [Components and paths on deep graphs](decisions/components-and-paths.md)
+- [Confirming after the store](decisions/confirming-after-the-store.md)
+- [A quorum constraint for five, and why four cannot go on after a loss of power](decisions/constraints-of-five.md)
 - [Copies follow recorded membership](decisions/copies-follow-membership.md)
 - [What the core had twice](decisions/core-duplicates.md)
 - [What one lost worker costs](decisions/cost-of-a-loss.md)
@@ -31,6 +33,7 @@ This page is written by journal/make-index.
 - [Five voters in place of the witness](decisions/five-voters.md)
 - [Formulas, compiled onto `sendAlong`](decisions/formulas.md)
 - [Serving the whole URLFrontier API](decisions/frontier-api.md)
+- [A frontier's stored queues are converted once](decisions/frontier-conversion.md)
 - [How the frontier lays out 100M URLs](decisions/frontier-layout.md)
 - [Frontier commands that arrive twice, or are answered late](decisions/frontier-retries.md)
 - [Gathering neighbours, and vectors along edges](decisions/graph-jobs.md)
@@ -48,6 +51,7 @@ This page is written by journal/make-index.
 - [Kept graphs](decisions/kept-graphs.md)
 - [K-means that is fast, and gives the same bits everywhere](decisions/kmeans-arithmetic.md)
 - [K-means with its model in tables, and a filter in 16 bits](decisions/kmeans-at-large-k.md)
+- [A leader that may lack records waits for every known worker](decisions/known-disks.md)
 - [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
 - [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
 - [Leiden and deduplication, with the same result on any cluster](decisions/leiden-and-dedup.md)
@@ -66,17 +70,24 @@ This page is written by journal/make-index.
 - [Object stores as teams run them](decisions/object-stores.md)
 - [A controller that comes back with an old or empty disk](decisions/old-disks.md)
 - [One way to read input, and files for what does not fit](decisions/one-input-mechanism.md)
+- [A column means the same in every file of an input](decisions/one-meaning-for-a-column.md)
+- [An epoch starts from one record](decisions/one-record-for-an-epoch.md)
 - [One store for saved files](decisions/one-store.md)
 - [The output as tasks](decisions/output-as-tasks.md)
 - [Publishing that a deposed leader cannot disturb](decisions/output-commit.md)
 - [Cheaper output](decisions/output-format.md)
 - [Ownership of an output, held in the store](decisions/output-ownership.md)
+- [Computing while totals travel](decisions/overlap-in-rounds.md)
 - [`--overwrite` removes only what a job wrote](decisions/overwrite.md)
 - [Parquet by column, and numbers by the JDK](decisions/parquet-output.md)
 - [Built partitions as files](decisions/partition-files.md)
+- [Which version of a table a job reads](decisions/pinned-tables.md)
 - [Plain updates, and the other operations on tables](decisions/plain-updates.md)
+- [What is known of a copy](decisions/presence-of-copies.md)
 - [Published tables](decisions/published-tables.md)
 - [Looking after saved data when its job is not running](decisions/re-replication.md)
+- [Read the store's copy before turning to it](decisions/reading-the-store-first.md)
+- [Recording what a job reads and writes](decisions/reads-and-writes.md)
 - [Records that a job parses itself](decisions/records.md)
 - [Recovering after a power loss on a starved machine](decisions/recovery-after-power-loss.md)
 - [Relays: combining, and when to use them](decisions/relays.md)
@@ -96,6 +107,7 @@ This page is written by journal/make-index.
 - [A generated crawl in the order of fetching](decisions/sites-generator.md)
 - [Checkpoints that wait for no single disk](decisions/slow-holders.md)
 - [Slow machines](decisions/slow-machines.md)
+- [Slow rereads, a slow second output, and spans](decisions/slow-rereads-and-spans.md)
 - [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
 - [One load: sorted rows in local files](decisions/sorted-rows.md)
 - [The speed of URLs, from compressed bytes to Parquet](decisions/speed-of-urls.md)
@@ -104,6 +116,7 @@ This page is written by journal/make-index.
 - [Notice, and copies in a store](decisions/store-copies.md)
 - [Stored records grow, and old formats are converted once](decisions/stored-formats.md)
 - [Making a checkpoint cheaper](decisions/stripes.md)
+- [Formulas sum their messages limb by limb](decisions/sums-in-limbs.md)
 - [How tables are held and saved](decisions/table-stores.md)
 - [Kept versions, rollback and lists in published tables](decisions/table-versions.md)
 - [Published tables as Arrow](decisions/tables-as-arrow.md)
@@ -126,6 +139,7 @@ This page is written by journal/make-index.
 - [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
 - [Clusters of 100 to 1,000 machines, before the first release](measurements/clusters-before-the-first-release.md)
 - [Rereading the whole tree](measurements/code-review.md)
+- [What the fixes since 0.2.0 cost](measurements/cost-of-the-fixes-since-0.2.0.md)
 - [What the fixes since 13fc7636 cost](measurements/cost-of-the-fixes.md)
 - [PageRank, churn and kept graphs of e82d75b0 on 16 cores](measurements/e82d75b0-on-16-cores.md)
 - [A newcomer's try](measurements/first-use.md)
@@ -133,11 +147,13 @@ This page is written by journal/make-index.
 - [The main job on 100 machines](measurements/hundred-machines.md)
 - [The load of tasks on 16 cores](measurements/load-of-tasks-on-16-cores.md)
 - [The main job after the move to files](measurements/main-job-on-vms.md)
+- [The new design on 496 real machines](measurements/on-496-machines.md)
 - [PageRank on one machine, before the first release](measurements/one-machine-before-the-first-release.md)
 - [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
 - [The first measurements on one machine](measurements/performance-first-results.md)
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
+- [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
 
 ## Replaced decisions
 
@@ -154,40 +170,74 @@ This page is written by journal/make-index.
 
 ## Bugs: [Requests that reach the wrong job](bugs/clients/README.md)
 
+- [`--attach` missed a changed column of the source graph](bugs/clients/attach-misses-changed-column-of-source-graph.md)
+- [`--attach` missed changed scores and tables](bugs/clients/attach-misses-changed-scores.md)
+- [`--attach` ran a forgotten job again](bugs/clients/attach-reruns-forgotten-failed-job.md)
+- [`--attach` succeeded for a lost graph](bugs/clients/attach-succeeds-for-a-lost-graph.md)
 - [`--attach` succeeded although the table was lost](bugs/clients/attach-succeeds-for-lost-table.md)
 - [A backup turned to a later job of the same name](bugs/clients/backup-switches-to-later-job-of-the-name.md)
 - [A job that was cancelled during its admission could still run](bugs/clients/cancel-during-admission-is-forgotten.md)
+- [The client's single jar lacked SLF4J](bugs/clients/client-jar-lacks-slf4j.md)
 - [`cluster up` failed if a state directory was a symbolic link](bugs/clients/cluster-up-fails-for-linked-state-directory.md)
 - [An update that waited at a paused controller counted in a later job](bugs/clients/delayed-update-counts-in-later-job.md)
+- [`DELETE` of a graph dropped a later column](bugs/clients/delete-of-a-graph-drops-a-later-column.md)
+- [`DELETE` of a version dropped a later backfill](bugs/clients/delete-of-a-version-drops-a-later-backfill.md)
+- [A drop returned without dropping](bugs/clients/drop-returns-without-dropping.md)
+- [A batch job with `LATEST` mixed two versions](bugs/clients/fault-gives-batch-job-another-version.md)
+- [A flood of bodies held up other HTTP clients](bugs/clients/flood-of-bodies-holds-up-other-http-clients.md)
+- [A frame could not be staged at a URI with an escape](bugs/clients/frame-cannot-be-staged-at-uri-with-escape.md)
+- [Ids, sets and series of frames were matched by position](bugs/clients/frames-are-matched-by-position.md)
 - [`-h` or `--help` in the place of a value exited with 0](bugs/clients/help-in-place-of-a-value-exits-with-0.md)
 - [An HTTP drop ignored a version in its body](bugs/clients/http-drop-ignores-version-in-body.md)
 - [HTTP ended a `top` that took over 60 s](bugs/clients/http-ends-a-long-top.md)
 - [A key of 10 MB looked like an outage to Python](bugs/clients/huge-key-looks-like-an-outage-to-python.md)
+- [An interrupted call went on](bugs/clients/interrupted-graph-call-goes-on.md)
 - [Without a locale, the Java client refused a path beyond ASCII for checkpoints](bugs/clients/java-checkpoints-beyond-ascii-need-a-locale.md)
 - [After a cluster was erased, a running client read another table](bugs/clients/java-client-reads-other-table-after-restore.md)
 - [Single lookups outlasted the client's time limit](bugs/clients/java-lookups-outlast-their-timeout.md)
 - [Without a locale, the Java client garbles the directory of a relative path](bugs/clients/java-relative-checkpoints-go-astray-without-locale.md)
 - [Different ids and keys were taken for one in the Java client](bugs/clients/java-update-ids-collide-on-surrogates.md)
+- [A version that a rollback made live was deleted under its readers](bugs/clients/job-loses-the-version-that-a-rollback-made-live.md)
+- [A large jar over HTTP had other clients' requests refused](bugs/clients/large-jar-over-http-refuses-other-clients.md)
 - [A long job was forgotten as soon as it stopped](bugs/clients/long-job-is-forgotten-as-it-stops.md)
+- [A named index shifted columns that were given by position](bugs/clients/named-index-shifts-columns-by-position.md)
 - [One `LC_*` variable that was not installed made Java read names as ASCII](bugs/clients/one-missing-locale-makes-names-ascii.md)
+- [Oversized arguments locked other HTTP clients out](bugs/clients/oversized-arguments-lock-out-http-clients.md)
 - [An HTTP body far over the limit looked like an outage](bugs/clients/oversized-body-looks-like-an-outage.md)
+- [`--overwrite` replaced scores that the job read](bugs/clients/overwrite-replaces-scores-that-job-reads.md)
 - [Python's `checkpoints=False` made a directory named `False`](bugs/clients/python-checkpoints-false-names-a-directory.md)
+- [A staged frame was readable by every user](bugs/clients/python-frame-is-readable-by-every-user.md)
 - [Python never got a `top` that took over 15 s](bugs/clients/python-gives-up-long-top.md)
 - [A run that Python reported as refused started later](bugs/clients/python-refused-run-starts-later.md)
 - [Python could repeat an update in a later job of the name](bugs/clients/python-repeats-update-by-name.md)
+- [A refused job ran all the same](bugs/clients/refused-job-runs-all-the-same.md)
+- [A refused `--rerun` cancelled the running job](bugs/clients/refused-rerun-cancels-running-job.md)
 - [A repeated request could reach a later job of the same name](bugs/clients/repeated-request-reaches-later-job.md)
+- [`--rerun` was refused for a failed import](bugs/clients/rerun-is-refused-for-a-failed-import.md)
 - [`restore` discarded the checkpoint of a failed batch job](bugs/clients/restore-discards-failed-batch-job.md)
 - [A restore hung after a worker's pause](bugs/clients/restore-hangs-after-worker-pause.md)
+- [A restored job read a table of its new jar as empty](bugs/clients/restored-jar-reads-another-table-as-empty.md)
 - [A restored job failed if its program had used a published table's version](bugs/clients/restored-job-fails-for-new-table-version.md)
 - [`resume` replaced a later job's table, or the output of a later job after an upgrade](bugs/clients/resume-publishes-over-later-table.md)
 - [`resume` reported success for a job whose table had gone](bugs/clients/resume-reports-success-without-its-table.md)
 - [`resume` failed for a job with a `--publish` flag of its own](bugs/clients/resume-trips-over-jobs-own-publish.md)
+- [A resumed job replaced a newer column](bugs/clients/resumed-job-replaces-a-newer-column.md)
+- [A retry with `--attach` replaced a newer column](bugs/clients/retry-of-failed-job-replaces-newer-column.md)
+- [`GET /v1/tables/NAME/rows` ignored the name](bugs/clients/rows-ignore-the-tables-name.md)
+- [Decimal weights were taken for ids](bugs/clients/series-of-decimal-weights-is-taken-for-ids.md)
+- [A series of ids removed other pages](bugs/clients/series-of-ids-removes-other-pages.md)
+- [A serving job lost the version that a rollback made live](bugs/clients/serving-job-loses-the-version-that-a-rollback-made-live.md)
+- [Sets of seeds lost their weights](bugs/clients/sets-of-seeds-lose-their-weights.md)
+- [A short outage of a store refused a new job](bugs/clients/short-store-outage-refuses-a-new-job.md)
 - [A slow cluster cut short the answer to a quick crawler](bugs/clients/slow-cluster-cuts-answer-short.md)
 - [A stalled restore of a table replaced a later version](bugs/clients/stalled-restore-publishes-again-over-later-table.md)
 - [A state directory named `link/../x` was made in another place](bugs/clients/state-directory-after-symlink.md)
 - [A short outage of the store failed a backup or restore as it began](bugs/clients/store-outage-at-start-fails-backup.md)
+- [`table top` passed a key's escape characters to the terminal](bugs/clients/table-top-gives-commands-to-the-terminal.md)
 - [Commands exited with 0 although their standard output had failed](bugs/clients/table-top-ignores-failed-write.md)
 - [A value that starts with `-h` printed the help, and exited with 0](bugs/clients/value-starting-with-dash-h-prints-help.md)
+- [`wait` raised `NotFound` for a finished job](bugs/clients/wait-raises-not-found-for-finished-job.md)
+- [A condition with many URLs filled a controller's heap](bugs/clients/where-with-many-urls-fills-controllers-heap.md)
 - [A leader that woke from a pause said that a running job was done](bugs/clients/woken-leader-says-running-job-is-done.md)
 - [A standby that woke repeated an update or a cancel in a later job](bugs/clients/woken-standby-repeats-update-in-later-job.md)
 
@@ -198,6 +248,7 @@ This page is written by journal/make-index.
 - [A damaged jar on the leader's disk failed every backup of its job](bugs/controller-disks/backup-fails-for-leaders-damaged-jar.md)
 - [The backup of a long history killed the controllers](bugs/controller-disks/backup-of-long-history-kills-controllers.md)
 - [Clients with short timeouts never left a silent controller](bugs/controller-disks/clients-never-leave-silent-controller.md)
+- [A default local cluster lost every table with one directory](bugs/controller-disks/cluster-up-loses-tables-with-one-disk.md)
 - [On a user's ensemble, a new controller was listed before it had the jobs' jars](bugs/controller-disks/controller-is-listed-before-it-has-jars.md)
 - [A controller with a bad disk misjudged who could replace it](bugs/controller-disks/controller-misjudges-its-replacements.md)
 - [Under systemd, a controller that could not bind its dashboard stayed down](bugs/controller-disks/dashboard-port-in-use-stops-controller-for-good.md)
@@ -222,27 +273,35 @@ This page is written by journal/make-index.
 - [A new job's jar waited behind those of other jobs](bugs/controller-disks/new-jar-waits-behind-old-ones.md)
 - [A new leader waited for a drained worker that had stopped](bugs/controller-disks/new-leader-waits-for-drained-worker.md)
 - [One new worker answered for every witness that had its host and state path](bugs/controller-disks/one-new-worker-answers-for-many.md)
+- [A read was refused while the good disks were being taken up](bugs/controller-disks/read-is-refused-while-good-disks-are-taken-up.md)
 - [A refused jar kept the controllers' disks full](bugs/controller-disks/refused-jar-fills-controllers-disks.md)
 - [The repeat of an accepted submission was refused for its jar](bugs/controller-disks/repeated-submission-is-refused-for-its-jar.md)
 - [A replaced worker that came back answered for the one that had taken its name](bugs/controller-disks/replaced-worker-answers-for-its-namesake.md)
 - [A leader that resigned beside a standby with a hung disk was never replaced](bugs/controller-disks/resigned-leader-is-never-replaced.md)
+- [A controller that restarted as three grew waited for all five](bugs/controller-disks/restart-during-growth-waits-for-all-five.md)
+- [With two of five down, a third that restarted waited for them](bugs/controller-disks/restart-with-two-of-five-down-stops-the-cluster.md)
 - [Restarts hid an old metadata store, and three controllers hid the reason for stopping](bugs/controller-disks/restarts-defeat-rollback-check.md)
 - [Two controllers that were put back from backups did not wait for the witness](bugs/controller-disks/restored-controller-files-pass-for-a-restart.md)
 - [A worker that returned while a controller was down stopped all saving](bugs/controller-disks/returning-worker-stops-saving.md)
 - [A worker with a witness's old address was taken for it](bugs/controller-disks/reused-address-stands-in-for-witness.md)
+- [A controller's disk that rsync put back kept its id](bugs/controller-disks/rsync-restore-serves-an-old-table-as-current.md)
 - [A scan could mix the rows of two tables after a cluster was erased](bugs/controller-disks/scan-of-erased-clusters-snapshot.md)
 - [With SELinux, every new pod of a controller could count as a new disk](bugs/controller-disks/selinux-relabelling-makes-a-new-disk.md)
 - [A slow upload kept a worker from fetching other jars](bugs/controller-disks/slow-upload-holds-back-other-jars.md)
 - [The controllers' true state was refused once a new worker had followed an empty one](bugs/controller-disks/state-put-back-is-refused-for-a-new-worker.md)
 - [While records waited for a third disk, `status` said that no controller was leading](bugs/controller-disks/status-fails-while-records-wait-for-a-third-disk.md)
+- [Status overlooked a new jar, and a healthy disk was named slow](bugs/controller-disks/two-faults-that-reshuffled-runs-showed.md)
 - [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](bugs/controller-disks/two-lost-controller-disks.md)
+- [After two of three machines lose their disks, the cluster again waits for an operator](bugs/controller-disks/two-lost-machines-need-an-operator.md)
 - [After two machines' disks were lost, the leader waited for their workers' old names](bugs/controller-disks/two-lost-machines-wait-for-old-names.md)
+- [A leader on older records answered before it had heard the workers](bugs/controller-disks/two-old-disks-serve-an-old-table-as-current.md)
 - [A leader that could run no job did not step down](bugs/controller-disks/unfit-leader-does-not-step-down.md)
 - [An unfit leader stayed while another controller was down](bugs/controller-disks/unfit-leader-stays-while-a-controller-is-down.md)
 - [A controller's address that the leader did not know stopped every leader](bugs/controller-disks/unknown-controller-address-stops-every-leader.md)
 - [After two lost disks, a witness that the surviving controller never knew was passed over](bugs/controller-disks/unlisted-witness-is-never-asked-again.md)
 - [A jar that could not be read held back the others](bugs/controller-disks/unreadable-jar-holds-back-others.md)
 - [After a mere restart, the leader waited for dead workers for ever](bugs/controller-disks/unrecorded-term-makes-leader-wait-for-dead-workers.md)
+- [The upgrade took a worker without its disk for the witness](bugs/controller-disks/upgrade-takes-an-empty-namesake-for-the-witness.md)
 - [Adding a worker to end a drain stopped all saving](bugs/controller-disks/waiting-drain-stops-saving-when-a-worker-is-added.md)
 
 ## Bugs: [Too few copies](bugs/copies/README.md)
@@ -251,11 +310,14 @@ This page is written by journal/make-index.
 - [The leader ignored the report of a copy that broke off](bugs/copies/copy-that-breaks-off-is-not-reported.md)
 - [A serving job built on a corrupt file in `--checkpoints`](bugs/copies/corrupt-file-in-checkpoint-store.md)
 - [A worker that is cut off is waited for by every file, job and table](bugs/copies/cut-off-worker-is-waited-for-once-per-file.md)
+- [Damaged stripes passed the check at start](bugs/copies/damaged-stripes-pass-the-check-at-start.md)
 - [A disk that failed under a live worker was never repaired](bugs/copies/dead-disk-is-never-repaired.md)
+- [A drain gave up a version that had two good copies](bugs/copies/drain-gives-up-a-version-with-two-good-copies.md)
 - [A drain took a published table from three copies to one](bugs/copies/drain-takes-table-down-to-one-copy.md)
 - [A failed job could not be backed up after its controllers had lost its jar](bugs/copies/failed-job-cannot-be-backed-up-after-disk-loss.md)
 - [A failing holder made the other workers look cut off](bugs/copies/failing-holder-makes-others-look-cut-off.md)
 - [With every disk full, a job that could not load took too long to say so](bugs/copies/full-disks-are-reported-too-late.md)
+- [A rollback gave up a graph whose workers were being drained](bugs/copies/graph-rollback-gives-up-a-graph-that-is-being-drained.md)
 - [A table was published with one copy after broken paths had healed](bugs/copies/healed-cut-leaves-one-copy.md)
 - [A hung disk held up a load for ever](bugs/copies/hung-disk-in-load-hangs-job.md)
 - [An interrupted fault check filled the machine's own disk](bugs/copies/interrupted-check-fills-the-machines-disk.md)
@@ -264,19 +326,27 @@ This page is written by journal/make-index.
 - [A large lookup failed on healthy disks](bugs/copies/large-lookup-fails-on-healthy-disks.md)
 - [A job whose members' disks all fail cannot save](bugs/copies/members-disks-all-fail.md)
 - [A new leader let a serving job go down to one copy](bugs/copies/new-leader-forgets-three-copies.md)
+- [Notice on a slow link lost a table](bugs/copies/notice-on-a-slow-link-loses-a-table.md)
+- [Notice to all workers saved nothing](bugs/copies/notice-to-all-workers-saves-nothing.md)
 - [Copies went only to a job's own workers](bugs/copies/one-copy-on-four-workers.md)
+- [One faulty worker among those that stay stopped a hand-over](bugs/copies/one-faulty-stayer-stops-the-hand-over.md)
 - [On three workers, publishing waits for a full disk](bugs/copies/publishing-waits-for-a-left-out-full-disk.md)
 - [Copies were left on one machine or in one rack](bugs/copies/rack-label-puts-copies-on-one-machine.md)
 - [A job stayed stuck although a hung disk had recovered](bugs/copies/recovered-disk-does-not-unblock-service.md)
 - [Resets of the leader's connections made a repair leave two copies](bugs/copies/resets-make-repair-drop-a-copy.md)
+- [A restore never gave up on an unreadable disk](bugs/copies/restore-never-gives-up-on-an-unreadable-disk.md)
 - [A restore never gave up while one disk hung](bugs/copies/restore-never-gives-up-on-hung-disk.md)
 - [Checkpoints were saved on top of a file that was gone](bugs/copies/saves-on-top-of-lost-file.md)
 - [Over a slow link, a large new file was copied again and again](bugs/copies/slow-copy-is-begun-again-for-ever.md)
 - [A slow link passed for a cut, and a table was published with one copy](bugs/copies/slow-link-leaves-one-copy.md)
+- [A checkpoint was not repaired while its job reloaded](bugs/copies/slow-recoveries-leave-checkpoint-unrepaired.md)
 - [A worker that was crowded out of a slow link passed for cut off](bugs/copies/slower-link-leaves-two-copies.md)
 - [One machine's fault ended a job](bugs/copies/two-full-disks-fail-job.md)
 - [Two hung disks stopped a serving job](bugs/copies/two-hung-disks-stop-service.md)
+- [An update on top of a file under repair was lost with two disks](bugs/copies/update-on-a-file-under-repair-is-lost-with-two-disks.md)
 - [Updates were acknowledged on top of a file that had just been deleted](bugs/copies/update-on-top-of-just-deleted-file-is-lost.md)
+- [Workers with notice left at once with the only copies](bugs/copies/workers-with-notice-leave-at-once-with-the-only-copies.md)
+- [`yarn down` deleted a kept graph without `--discard`](bugs/copies/yarn-down-deletes-a-kept-graph.md)
 
 ## Bugs: [Credentials](bugs/credentials/README.md)
 
@@ -285,12 +355,17 @@ This page is written by journal/make-index.
 - [Cluster directories were readable by every user](bugs/credentials/cluster-directory-is-readable-by-everyone.md)
 - [`cluster init` and `cluster up` overwrote keys](bugs/credentials/cluster-init-overwrites-keys.md)
 - [A folder beside `--state` opened a debugger port](bugs/credentials/debug-folder-beside-state-opens-debugger.md)
+- [Another holder of the same name hid a warning of expiry](bugs/credentials/namesake-hides-warning-of-expiry.md)
+- [Every user of a machine could read the recording of `profile`](bugs/credentials/profile-is-readable-by-every-user.md)
+- [Python and HTTP clients trust a revoked node](bugs/credentials/python-trusts-a-revoked-node.md)
 - [A reader could fail a serving job with long names](bugs/credentials/read-role-fails-serving-job-with-long-service-names.md)
 - [Revoking a directory left its earlier credentials valid](bugs/credentials/revoke-by-directory-misses-replaced-credentials.md)
+- [Revoking by name called valid credentials invalid](bugs/credentials/revoke-by-name-calls-valid-credentials-invalid.md)
 - [Revoking left HTTP connections open](bugs/credentials/revoke-leaves-http-connections-open.md)
 - [Revoking a directory missed credentials that lay between two copies](bugs/credentials/revoke-misses-credentials-between-two-copies.md)
 - [Revoking a directory missed credentials that a copy had replaced](bugs/credentials/revoke-misses-credentials-replaced-by-copy.md)
 - [A revoked controller could lead on an outside ensemble](bugs/credentials/revoked-controller-takes-the-seat.md)
+- [A revoked node keeps the dashboard's token](bugs/credentials/revoked-node-keeps-the-dashboards-token.md)
 - [One slow connection without credentials kept a controller out of the ensemble](bugs/credentials/stranger-blocks-election-port.md)
 - [A stranger could exhaust an executor's memory](bugs/credentials/stranger-exhausts-executor-memory.md)
 - [`status --token` exited with 2 for a client's role](bugs/credentials/token-without-role-exits-with-2.md)
@@ -299,10 +374,23 @@ This page is written by journal/make-index.
 - [A client of the ensemble with the controllers' subject could touch the metadata](bugs/credentials/zookeeper-admits-same-certificate-subject.md)
 - [Another user of a shared ZooKeeper could take over the metadata](bugs/credentials/zookeeper-neighbour-takes-over-metadata.md)
 
+## Bugs: [The dashboard and status](bugs/dashboard/README.md)
+
+- [After a cluster grew, the death of a new controller gave no warning](bugs/dashboard/added-controller-dies-without-a-warning.md)
+- [While a job published, all of its workers were said to hold up the barrier](bugs/dashboard/all-workers-hold-up-the-barrier.md)
+- [Workers that ran another job were called idle](bugs/dashboard/busy-workers-are-called-idle.md)
+- [A standby without a leader sent its reader to the dead leader](bugs/dashboard/page-links-to-dead-controllers.md)
+- [An open page went over to another cluster that took its port](bugs/dashboard/page-shows-another-cluster.md)
+- [A job in its first load was said to recover from its last checkpoint](bugs/dashboard/recovery-from-a-checkpoint-that-does-not-exist.md)
+- [The part of a first load that is done again does not count as lost](bugs/dashboard/repeated-load-is-not-lost.md)
+- [Time without a leader does not count as lost](bugs/dashboard/time-without-a-leader-is-not-lost.md)
+
 ## Bugs: [The frontier](bugs/frontier/README.md)
 
+- [A busy machine still cancelled a slow crawler's call](bugs/frontier/busy-machine-cancels-slow-crawlers-call.md)
 - [A gateway that was cut off deleted later URLs](bugs/frontier/cut-off-gateway-deletes-later-urls.md)
 - [Many filtered counts held up another client's listing](bugs/frontier/filtered-counts-hold-up-listings.md)
+- [The frontier accepted another certificate's key](bugs/frontier/frontier-accepts-key-of-another-certificate.md)
 - [One answer had more than `max_urls_per_queue`](bugs/frontier/frontier-answer-exceeds-max-urls-per-queue.md)
 - [One bad URL ended a stream](bugs/frontier/frontier-bad-url-ends-the-stream.md)
 - [A late checkpoint broke a queue's delay](bugs/frontier/frontier-delay-broken-by-late-checkpoint.md)
@@ -314,61 +402,120 @@ This page is written by journal/make-index.
 - [Two frontiers with one submission number had one gateway](bugs/frontier/frontiers-with-one-submission-share-a-gateway.md)
 - [A gateway that was cut off did not learn that its crawler had left](bugs/frontier/gateway-misses-that-crawler-left.md)
 - [A frontier setting that was given up could displace a later one](bugs/frontier/given-up-setting-displaces-a-later-one.md)
+- [NaN was the greatest rank in the frontier](bugs/frontier/nan-is-the-greatest-rank.md)
+- [One odd link gave a host a second queue](bugs/frontier/odd-link-splits-frontier-host.md)
 - [A short stall cancelled the call of a crawler that was still reading](bugs/frontier/recovery-cancels-slow-crawlers-call.md)
+- [A repeated delete of an old queue deleted another](bugs/frontier/repeated-delete-of-an-old-queue-deletes-another.md)
 - [A second frontier took the first one's port](bugs/frontier/second-frontier-takes-the-port.md)
 - [On a slow cluster, every `GetURLs` took three round trips](bugs/frontier/slow-cluster-starves-hasty-crawler.md)
 - [A crawler that was always slow never got a large URL](bugs/frontier/slow-crawler-never-gets-large-url.md)
 - [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](bugs/frontier/slow-disk-cancels-slow-crawlers-call.md)
 - [A crawler that answered no ping ran its gateway out of heap](bugs/frontier/unanswered-pings-exhaust-gateway.md)
 - [One unread answer kept other crawlers from its queues](bugs/frontier/unread-answer-stalls-other-crawlers.md)
+- [An upgrade let blocked hosts be crawled](bugs/frontier/upgrade-lets-blocked-hosts-be-crawled.md)
 
 ## Bugs: [Input](bugs/input/README.md)
 
 - [Almost sorted input loaded for ever](bugs/input/almost-sorted-input-loads-forever.md)
+- [Anchors kept white space beyond ASCII](bugs/input/anchor-keeps-white-space-beyond-ascii.md)
+- [Anchor text became part of an id](bugs/input/anchor-text-becomes-part-of-the-id.md)
 - [`--attach` guessed which arguments are relative paths](bugs/input/attach-depends-on-files-in-working-directory.md)
 - [A bad record was taken for a missing file, and a wrong path for an outage](bugs/input/bad-record-is-taken-for-a-missing-file.md)
 - [A bracket in an input's path made the check for mounts quadratic](bugs/input/brackets-and-empty-directories-stall-load.md)
 - [`--by host` gave other hosts and counts on a saved graph](bugs/input/by-host-bad-records-differ.md)
 - [`--by host` on a saved graph counted tables for every page](bugs/input/by-host-of-saved-graph-is-refused.md)
+- [A byte-order mark within a file became part of an id](bugs/input/byte-order-mark-within-a-file.md)
 - [Files that only seemed empty were taken for no data](bugs/input/changes-cut-to-no-bytes-are-ignored.md)
+- [`--changes-since` missed that an Iceberg table was replaced](bugs/input/changes-since-misses-that-iceberg-table-was-replaced.md)
+- [`--changes-since` refused an overwrite that only adds](bugs/input/changes-since-refuses-overwrite-that-only-adds.md)
+- [Commas in the first URL became the separator](bugs/input/commas-in-the-first-url-become-the-separator.md)
+- [A comment after a seed made it a set](bugs/input/comment-after-a-seed-makes-it-a-set.md)
 - [What is not text was read as text if it was compressed](bugs/input/compressed-utf16-is-read-as-garbage.md)
+- [A condition on a new field of the links dropped the pages of older files](bugs/input/condition-on-links-drops-pages-of-older-files.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](bugs/input/crc-file-is-ignored-for-zstd.md)
 - [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
+- [Days of changes added up if their names did not end in the date](bugs/input/dated-changes-add-up.md)
+- [dedup counted case and punctuation in some scripts](bugs/input/dedup-counts-case-and-punctuation-in-some-scripts.md)
+- [dedup grouped texts that were cut short or missing](bugs/input/dedup-groups-texts-that-were-cut-or-missing.md)
+- [dedup made unsigned ids negative](bugs/input/dedup-makes-unsigned-ids-negative.md)
+- [A long `CASE` overflowed the stack](bugs/input/deep-where-overflows-the-stack.md)
+- [A commit during the listing was called damage](bugs/input/delta-commit-during-listing-is-called-damage.md)
+- [A directory's name replaced a file's own column](bugs/input/directory-above-the-input-replaces-its-column.md)
 - [`link/../x` named another file than it does to the system](bugs/input/dot-dot-after-symlink-names-another-directory.md)
+- [Marks around text became part of an id](bugs/input/end-of-file-mark-joins-the-last-id.md)
+- [Escapes beyond ASCII stayed in the value of a directory](bugs/input/escaped-partition-value-beyond-ascii-is-misread.md)
 - [A file with a glob's own name hid all that the glob matched](bugs/input/file-named-like-the-glob-hides-matches.md)
 - [`file://localhost/dir` was taken for a relative path](bugs/input/file-uri-with-host-names-another-directory.md)
 - [A file whose name is not UTF-8 was skipped](bugs/input/file-with-non-utf8-name-is-skipped.md)
+- [One file counted twice if one of its two stores rounded times](bugs/input/file-with-rounded-time-counts-twice.md)
 - [`*/logs/` also read files named `logs`](bugs/input/final-slash-after-glob-reads-files.md)
 - [Globs read other files than they named](bugs/input/glob-matches-other-files.md)
 - [A glob with a final slash also read plain files](bugs/input/glob-with-final-slash-reads-files.md)
+- [`graph load` and sets of seeds missed the id `2.0`](bugs/input/graph-load-misses-whole-float-ids.md)
 - [Files named `*.tsv.gzip` were split at spaces](bugs/input/gzip-suffix-is-not-understood.md)
 - [A hidden file made a list of vertices pass for edges](bugs/input/hidden-file-spoils-common-crawl-layout.md)
+- [Iceberg's position deletes were ignored under a path beyond ASCII](bugs/input/iceberg-deletes-are-ignored-under-a-path-beyond-ascii.md)
+- [An Iceberg table's directory was read at a version that its files spoke against](bugs/input/iceberg-directory-is-read-at-a-stale-version.md)
+- [Data was read again for each file of equality deletes](bugs/input/iceberg-rereads-data-for-each-equality-delete.md)
 - [Import dropped links for weights that no job used](bugs/input/import-drops-links-for-unused-weights.md)
+- [`--internal-weight` refused a negative column that it does not use](bugs/input/internal-weight-refuses-an-unused-column.md)
+- [A field of the links that first showed after line 100 failed `--where`](bugs/input/json-field-of-links-after-line-100-is-a-bad-record.md)
+- [A field of the links that first showed after line 100 failed `--columns` and `--skip-if`](bugs/input/json-link-member-after-line-100-is-bad.md)
+- [`URL` replaced `url` in a line of JSON](bugs/input/json-member-in-other-case-replaces-the-column.md)
+- [Files with their columns in another order had their dimensions mixed up](bugs/input/kmeans-mixes-up-dimensions-of-files-with-reordered-columns.md)
+- [`--latest-by` compared times with `+0100` as text](bugs/input/latest-by-ignores-offset-without-colon.md)
+- [Times that sort rightly were refused](bugs/input/latest-by-refuses-times-that-sort-rightly.md)
+- [`--latest-by` took quadratic time](bugs/input/latest-by-takes-quadratic-time.md)
 - [The event `loaded` counted no bad records if ids were numbers](bugs/input/loaded-event-counts-no-bad-records.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](bugs/input/long-file-name-fails-on-crc.md)
 - [A mistyped glob over many empty directories timed out](bugs/input/mistyped-glob-over-empty-directories-times-out.md)
+- [A night without changes was refused for a table](bugs/input/night-without-changes-is-refused-for-a-table.md)
 - [The nightly example failed on one `mailto:` link](bugs/input/nightly-example-fails-on-mailto.md)
 - [A .npy file of no bytes was skipped](bugs/input/npy-cut-to-no-bytes-is-skipped.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
+- [An ORC page without links failed the job](bugs/input/orc-page-without-links-fails-the-job.md)
 - [An outage of the job's store failed a restore that had copied everything](bugs/input/outage-of-input-store-fails-restore.md)
 - [A `--start` file with spaces beside its tabs was ignored](bugs/input/padded-start-file-is-ignored.md)
 - [A Parquet file that was cut to `PAR1` was read as text](bugs/input/parquet-cut-to-its-magic-is-read-as-text.md)
 - [Parquet decimals lost digits when read as text](bugs/input/parquet-decimals-lose-digits-as-text.md)
 - [Damage to a Parquet footer dropped rows](bugs/input/parquet-footer-damage-drops-rows.md)
 - [Sound Parquet with the codec LZ4 was refused as damaged](bugs/input/parquet-lz4-large-page-is-called-damaged.md)
+- [Ids that pandas saved as a range were lost](bugs/input/parquet-of-pandas-loses-ids-that-are-a-range.md)
+- [Parquet with bare LZ4 blocks was called damaged](bugs/input/parquet-plain-lz4-is-called-damaged.md)
+- [The parts of one day of changes replaced each other](bugs/input/parts-of-one-day-replace-each-other.md)
+- [After an emoji, `**` was a product](bugs/input/power-after-an-emoji-is-a-product.md)
 - [Lines with more fields than the header were read in the wrong columns](bugs/input/record-wider-than-header-shifts-columns.md)
+- [A recovery needed a file of metadata that later commits delete](bugs/input/recovery-needs-iceberg-metadata-that-commits-delete.md)
+- [Redirects under `new_url,old_url` were applied backwards](bugs/input/redirects-from-new-to-old.md)
+- [The header of the redirects was read as a redirect](bugs/input/redirects-header-is-read-as-data.md)
+- [Removed ids that matched nothing went unnoticed](bugs/input/removed-ids-that-match-nothing-go-unnoticed.md)
 - [A long list of repeated absent seeds took quadratic time](bugs/input/repeated-absent-seeds-take-quadratic-time.md)
 - [A Slurm job that was requeued failed as bad input](bugs/input/requeued-slurm-job-fails-as-bad-input.md)
+- [Named row numbers of pandas displaced the columns](bugs/input/row-numbers-of-pandas-displace-the-columns.md)
+- [Row numbers without a header were read as sources](bugs/input/row-numbers-without-a-header.md)
 - [A load gave one saved graph's names another's links](bugs/input/saved-graph-replaced-during-load-mixes-graphs.md)
 - [A recovery mixed a saved graph with its replacement](bugs/input/saved-graph-replaced-under-a-job.md)
+- [Seeds under `set=a/` and `set=b/` were ranked as one set](bugs/input/seeds-of-several-sets-are-ranked-as-one.md)
 - [Small temporary blocks came back with zeroed words](bugs/input/small-blocks-are-read-with-zeroed-words.md)
+- [A space ended a field in a file with tabs](bugs/input/space-cuts-a-field-between-tabs.md)
+- [A space in a time hid the separator](bugs/input/space-in-a-timestamp-hides-the-separator.md)
 - [A store's failure at submission was reported as bad input](bugs/input/store-outage-at-submit-is-bad-input.md)
+- [A table that had moved to Iceberg was read by its old Delta log](bugs/input/table-moved-to-iceberg-is-read-as-old-delta.md)
 - [Tab-separated files were split at spaces](bugs/input/tsv-empty-field-shifts-columns.md)
+- [Lines of TSV output were read back as comments](bugs/input/tsv-output-loses-lines-when-read-back.md)
 - [An unfinished directory of vertices and edges was read](bugs/input/uncommitted-vertices-and-edges-are-read.md)
+- [The remains of an unfinished `hdfs dfs -put` were read](bugs/input/unfinished-hadoop-copy-is-read.md)
 - [`S3://bucket/x` named a local directory](bugs/input/upper-case-scheme-names-a-directory.md)
 - [UTF-16 that began beyond Latin-1 was read as garbage](bugs/input/utf16-beyond-latin1-is-read-as-garbage.md)
 - [A list of vertices was misread](bugs/input/vertex-list-is-misread.md)
+- [WAT pages in angle brackets, and long `data:` links](bugs/input/wat-page-in-angle-brackets.md)
+- [A WAT response without links failed the job](bugs/input/wat-response-without-links-fails-the-job.md)
 - [Weights that --columns left out got no note](bugs/input/weighted-run-ignores-weight-column-silently.md)
+- [Two numbers of JSON or CSV were compared as text](bugs/input/where-compares-json-numbers-as-text.md)
+- [A 32-bit 0.7 failed `>= 0.7`](bugs/input/where-misses-equal-float32.md)
+- [A condition on links dropped the pages of a file without links](bugs/input/where-on-links-drops-json-pages.md)
+- [A condition on links was tried on each page's first link alone](bugs/input/where-tests-only-first-json-link.md)
+- [Each branch of a `CASE` doubled the time to check it](bugs/input/where-with-long-case-never-ends.md)
 - [A zeroed compressed file was taken for empty, or for one bad record](bugs/input/zeroed-compressed-file-is-skipped.md)
 
 ## Bugs: [Whether a job goes on](bugs/job-fate/README.md)
@@ -377,21 +524,29 @@ This page is written by journal/make-index.
 - [A serving job on two workers never failed of its own bug](bugs/job-fate/crashing-service-on-two-workers-never-fails.md)
 - [A deleted checkpoint directory made a batch job leave out healthy workers](bugs/job-fate/deleted-checkpoint-directory-evicts-healthy-workers.md)
 - [A deleted checkpoint directory stopped a batch job's checkpoints, and a drain](bugs/job-fate/deleted-checkpoint-directory-stops-checkpoints-and-drain.md)
+- [Finished parts of the output did not count as progress](bugs/job-fate/finished-parts-are-no-progress.md)
+- [A worker was left out for another's full disk](bugs/job-fate/full-disk-leaves-out-the-wrong-worker.md)
+- [A job started again on the tables of the checkpoint that it had given up](bugs/job-fate/given-up-checkpoint-is-restored-under-round-0.md)
 - [A job without checkpoints waited for a slow machine to its end](bugs/job-fate/job-without-checkpoints-keeps-slow-machine.md)
 - [A job without checkpoints could start again without end](bugs/job-fate/job-without-checkpoints-starts-again-without-end.md)
 - [A worker that lagged by less than the margin was never left out](bugs/job-fate/lagging-worker-is-never-left-out.md)
 - [A recovery needed more room than the run](bugs/job-fate/long-history-fails-job-after-recovery.md)
 - [A move waited for a checkpoint that needed the move](bugs/job-fate/move-waits-for-stuck-checkpoint.md)
 - [A process could die at its start, while two threads set up logging](bugs/job-fate/process-dies-at-start-in-logger-race.md)
+- [A restored job that no longer served was recomputed from nothing](bugs/job-fate/restored-job-that-no-longer-serves-is-recomputed.md)
 - [On over 20 workers, one that returned stayed idle](bugs/job-fate/returning-worker-is-never-taken-in.md)
 - [A short network outage suspended most workers](bugs/job-fate/short-network-outage-suspends-most-workers.md)
 - [A very slow worker delays each of a series of short jobs](bugs/job-fate/slow-worker-delays-each-short-job.md)
 - [A slow worker with more threads than the others was never left out](bugs/job-fate/slow-worker-with-more-threads-is-never-left-out.md)
+- [An outage of the checkpoints' store doubled every count](bugs/job-fate/store-outage-doubles-word-counts.md)
 - [Workers that kept restarting or pausing starved a job](bugs/job-fate/two-flapping-workers-starve-job.md)
+- [Rows of two plans of one load were mixed](bugs/job-fate/two-plans-of-one-load-mix.md)
+- [A warm-up read rows that the load had deleted](bugs/job-fate/warm-up-on-dropped-rows-fails-job.md)
 
 ## Bugs: [Memory](bugs/memory/README.md)
 
 - [Among three jobs, loans of memory formed a circle, and a lender failed](bugs/memory/circle-of-loans-fails-a-lender.md)
+- [The driver could not list the promised number of files](bugs/memory/driver-cannot-list-the-promised-number-of-files.md)
 - [A job was killed for its garbage](bugs/memory/garbage-counts-as-memory-in-use.md)
 - [A job was killed for garbage that outran a collection](bugs/memory/garbage-of-two-threads-kills-job.md)
 - [A huge vertex failed `cdlp` and `lcc` with "integer overflow"](bugs/memory/huge-vertex-overflows-an-integer.md)
@@ -400,6 +555,8 @@ This page is written by journal/make-index.
 - [A large input had too many splits for one message](bugs/memory/large-input-has-too-many-splits.md)
 - [A layout that seemed to fit filled the heap](bugs/memory/layout-that-seems-to-fit-fills-heap.md)
 - [A leak in one job fails a steady job that has borrowed from it](bugs/memory/leak-in-lender-fails-steady-borrower.md)
+- [leiden asked for workers that could not help with a hub](bugs/memory/leiden-asks-for-workers-that-cannot-help-with-a-hub.md)
+- [leiden ran out of the heap that plan gave](bugs/memory/leiden-runs-out-of-the-heap-that-plan-gave.md)
 - [Records of small blocks filled the heap](bugs/memory/many-edges-fill-heap-with-block-records.md)
 - [Many partitions filled the heap while loading](bugs/memory/many-partitions-fill-heap-while-loading.md)
 - [Millions of seeds filled the heap](bugs/memory/many-seeds-fill-heap.md)
@@ -415,12 +572,17 @@ This page is written by journal/make-index.
 - [A job that had fitted failed for memory when workers were away](bugs/memory/short-pause-fails-job-that-fills-memory.md)
 - [A job with a reduced heap failed, though it could have had the whole heap](bugs/memory/smaller-heap-fails-serving-job-in-first-load.md)
 - [More memory made a graph with uneven vertices fail](bugs/memory/uneven-vertices-refused-with-more-memory.md)
+- [A wide table of many files exhausted the driver](bugs/memory/wide-table-of-many-files-exhausts-the-driver.md)
 
 ## Bugs: [The programming model and the bundled jobs](bugs/model/README.md)
 
+- [A build dropped the lines written into a column](bugs/model/build-drops-lines-written-into-column.md)
 - [A job that caught an error went on to a wrong answer](bugs/model/caught-exact-sum-overflow-gives-wrong-sum.md)
 - [A checkpoint of PageRank takes longer than a round](bugs/model/checkpoint-takes-longer-than-a-round.md)
+- [Clearing a state dropped this round's changes](bugs/model/clear-of-a-state-drops-this-rounds-changes.md)
 - [Declarations that differed between nodes went unnoticed](bugs/model/declarations-differ-between-nodes-unnoticed.md)
+- [A formula multiplied by a reciprocal where it said to divide](bugs/model/formula-divides-weight-by-a-reciprocal.md)
+- [A formula lost small sums beside a large one](bugs/model/formula-loses-small-sums-beside-a-large-one.md)
 - [`forEachChanged` visited the unchanged entries of a kept table](bugs/model/kept-table-shows-unchanged-entries.md)
 - [A kernel's argument leaked between partitions](bugs/model/kernel-argument-leaks-between-partitions.md)
 - [The cost that k-means reports varied in its last digit](bugs/model/kmeans-cost-varies-in-last-digit.md)
@@ -428,6 +590,7 @@ This page is written by journal/make-index.
 - [The sums of k-means outgrew a message](bugs/model/kmeans-fails-on-widely-spread-values.md)
 - [A long vector could not be read from another worker](bugs/model/long-vector-cannot-be-read-remotely.md)
 - [A loop's state differed after a recovery](bugs/model/loop-state-differs-after-recovery.md)
+- [Neighbours of an empty graph failed the job](bugs/model/neighbours-of-empty-built-graph-fail-job.md)
 - [`--start` took a tiny rank for a missing one](bugs/model/pagerank-start-revives-untrusted-pages.md)
 - [Updates were refused, and yet were in the output](bugs/model/refused-update-counts-when-serving-job-ends.md)
 - [Every update waited for all shared values to be saved again](bugs/model/shared-values-are-saved-for-every-update.md)
@@ -437,6 +600,7 @@ This page is written by journal/make-index.
 
 ## Bugs: [Missing mounts](bugs/mounts/README.md)
 
+- [A backup landed under a bare mount point](bugs/mounts/backup-lands-under-a-bare-mount-point.md)
 - [A backup of a cancelled job waited for a mount](bugs/mounts/backup-of-cancelled-job-waits-for-a-mount.md)
 - [On one machine, a brief loss of the mount can cost a batch job its checkpoint](bugs/mounts/brief-loss-of-mount-costs-batch-checkpoint.md)
 - [A restore failed while the workers lacked the backup's mount](bugs/mounts/brief-loss-of-mount-fails-restore.md)
@@ -490,24 +654,31 @@ This page is written by journal/make-index.
 - [A new time on one of very many input files stranded a serving job](bugs/old-builds/touched-file-among-many-strands-serving-job.md)
 - [A new time on an input file stranded a serving job's updates](bugs/old-builds/touched-input-strands-serving-job.md)
 - [After an upgrade, a forgotten job's commit is left half done](bugs/old-builds/upgrade-drops-forgotten-commit.md)
+- [An upgrade reversed a serving job's graph](bugs/old-builds/upgrade-reverses-a-serving-jobs-graph.md)
 - [New rules for paths stranded the serving jobs of an earlier release](bugs/old-builds/upgrade-strands-serving-job-on-path.md)
 - [Stricter readers stranded the serving jobs of an earlier release](bugs/old-builds/upgrade-strands-serving-job-on-stricter-input.md)
 - [An upgrade stranded a serving job on text ids](bugs/old-builds/upgrade-strands-serving-job-on-text-ids.md)
 - [A jar that no longer linked stranded a serving job](bugs/old-builds/upgrade-strands-serving-job.md)
 - [A serving job without digests could recover with changed input](bugs/old-builds/upgraded-job-reads-changed-broadcast.md)
+- [An upgraded job took a jar with another codec](bugs/old-builds/upgraded-job-takes-a-jar-with-another-codec.md)
+- [A batch job could use what the last release had left in its store](bugs/old-builds/upgraded-job-uses-its-old-store.md)
 
 ## Bugs: [Output](bugs/output/README.md)
 
 - [A job could not be cancelled while its output store hung](bugs/output/cancel-hangs-on-hung-output-store.md)
 - [A commit was finished over old parts that had been copied back](bugs/output/commit-mixes-parts-copied-back-without-marker.md)
+- [dedup failed at its end on an id that the output cannot hold](bugs/output/dedup-fails-at-its-end-on-an-id-that-the-output-cannot-hold.md)
 - [An export lost the names of columns](bugs/output/export-loses-column-names.md)
 - [An export wrote line breaks in ids as they were](bugs/output/export-writes-line-breaks-of-ids.md)
 - [A commit that stopped half way left neither output](bugs/output/failed-commit-destroys-old-output.md)
+- [After a failed commit on S3, the repeated command was refused](bugs/output/failed-commit-on-s3-refuses-the-repeated-command.md)
 - [`generate --part` deleted other programs' files](bugs/output/generate-part-deletes-spark-file.md)
 - [A glob was refused because of the job's own output](bugs/output/glob-is-refused-for-the-jobs-own-output.md)
 - [A glob left out an unfinished output, or was refused for the job's own](bugs/output/glob-leaves-out-uncommitted-named-output.md)
+- [inlinks failed at its end on one large published row](bugs/output/inlinks-fails-at-its-end-on-one-large-published-row.md)
 - [An interrupted `generate --overwrite` left neither output](bugs/output/interrupted-generate-leaves-neither-output.md)
 - [A kept part no longer matched the kernel's other output](bugs/output/kept-part-misaligns-two-outputs.md)
+- [A commit replaced a user's file that had appeared meanwhile](bugs/output/later-file-is-replaced-by-a-commit.md)
 - [A file name that was too long was waited for as an outage](bugs/output/long-output-name-is-waited-for.md)
 - [A user's directory named `_staging-20270105` was deleted](bugs/output/output-deletes-users-staging-directory.md)
 - [`--overwrite` replaced an input that was named through another connector](bugs/output/overwrite-replaces-input-through-viewfs-fallback.md)
@@ -515,6 +686,7 @@ This page is written by journal/make-index.
 - [`./tessera package DIR` deleted what any `lib/files.txt` listed](bugs/output/package-deletes-listed-files.md)
 - [Parquet output held strings that are not UTF-8](bugs/output/parquet-output-with-invalid-utf8.md)
 - [Some commits knew their moved parts only by name and length](bugs/output/parts-known-only-by-name-and-length.md)
+- [A restored job replaced a later output](bugs/output/restored-job-replaces-a-later-output.md)
 - [`resume` replaced a later job's output](bugs/output/resume-replaces-later-jobs-output.md)
 - [An export failed over a slow link](bugs/output/slow-link-fails-export.md)
 - [A stray file failed a job at its end](bugs/output/stray-file-fails-finished-job.md)
@@ -522,15 +694,28 @@ This page is written by journal/make-index.
 
 ## Bugs: [HDFS and S3](bugs/stores/README.md)
 
+- [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
+- [A damaged copy in the store stayed "current"](bugs/stores/damaged-copy-in-the-store-stays-current.md)
+- [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)
+- [An emptied store stopped an upgraded job](bugs/stores/emptied-store-stops-an-upgraded-job.md)
+- [An erased store stayed "current"](bugs/stores/erased-store-stays-current.md)
 - [A checkpoint on HDFS was saved with one copy](bugs/stores/hdfs-checkpoint-is-saved-with-one-copy.md)
+- [HDFS confirmed backups and updates with two copies](bugs/stores/hdfs-confirms-two-copies.md)
 - [One file under two names counted twice](bugs/stores/hdfs-file-under-two-names-counts-twice.md)
 - [HDFS could keep too few copies of updates and backups](bugs/stores/hdfs-keeps-too-few-copies-of-updates.md)
 - [A lagging Observer NameNode failed commits](bugs/stores/hdfs-observer-namenode-fails-commit.md)
 - [A silent DataNode stalled erasure-coded input again and again](bugs/stores/hdfs-silent-datanode-stalls-erasure-coded-input.md)
 - [An HDFS file that was never closed was read in part](bugs/stores/hdfs-unclosed-file-is-read-in-part.md)
+- [A killed backup filled its deleted directory again](bugs/stores/killed-backup-refills-the-deleted-directory.md)
 - [A short outage used up a job's attempts](bugs/stores/late-hdfs-after-power-loss-fails-job.md)
+- [A move waited 30 s for a store that it did not need](bugs/stores/move-waits-for-a-silent-store.md)
+- [One worker without the store stopped all updates](bugs/stores/one-worker-without-the-store-stops-all-updates.md)
 - [`plan` exited with 1 for a mistyped bucket](bugs/stores/plan-exits-with-1-for-mistyped-bucket.md)
+- [A restored job forgot its inferred options](bugs/stores/restore-forgets-inferred-options.md)
+- [A restore made a directory outside --checkpoints](bugs/stores/restore-makes-a-directory-outside-checkpoints.md)
 - [`restore` waited for a mistyped bucket in `--checkpoints`](bugs/stores/restore-waits-for-mistyped-checkpoints-bucket.md)
+- [What was restored got no copy in the store](bugs/stores/restored-table-and-job-get-no-copy-in-the-store.md)
+- [Going back to a bad copy in the store deleted the good ones](bugs/stores/resume-from-an-emptied-store-deletes-the-good-copies.md)
 - [On S3, a repeated request could have a job refused](bugs/stores/s3-bin-is-missed-before-it-is-visible.md)
 - [One "NoSuchBucket" to a HEAD left old parts in an output](bugs/stores/s3-denied-head-leaves-old-parts.md)
 - [An empty or cut answer from S3 counted as success](bugs/stores/s3-empty-answer-is-taken-for-success.md)
@@ -538,11 +723,17 @@ This page is written by journal/make-index.
 - [On S3, `logs/` read an object `logs` in place of the directory](bugs/stores/s3-final-slash-reads-object-beside-directory.md)
 - ["NoSuchBucket" still passed for an empty directory in a new process](bugs/stores/s3-first-no-such-bucket-passes-for-empty.md)
 - [The start of an S3 object was taken for any range of it](bugs/stores/s3-ignored-range-gives-wrong-bytes.md)
+- [An S3 key with two slashes in a row stopped the job](bugs/stores/s3-key-with-double-slash-stops-the-job.md)
 - [On S3, a late request left a tombstone among the parts](bugs/stores/s3-late-copy-leaves-tombstone-in-output.md)
 - [A late delete could remove a saved checkpoint file](bugs/stores/s3-late-delete-removes-saved-checkpoint.md)
 - [On S3, a very late request could have a commit given up](bugs/stores/s3-late-put-gives-up-a-commit.md)
 - [One "NoSuchBucket" in a listing left out input](bugs/stores/s3-no-such-bucket-drops-input.md)
 - [One stray 404 from S3 left out input, or left old parts in an output](bugs/stores/s3-stray-404-drops-input.md)
+- [A serving job failed although its store had everything](bugs/stores/serving-job-fails-though-its-store-is-current.md)
+- [A silent store held up a backup to another place](bugs/stores/silent-store-holds-up-a-backup-to-another-place.md)
+- [The store dropped a column before it had the next](bugs/stores/store-drops-a-column-before-it-has-the-next.md)
+- [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](bugs/stores/verify-exits-with-1-for-mistyped-bucket.md)
+- [One failed request to WebHDFS cost a recovery](bugs/stores/webhdfs-check-bypasses-failover.md)
 - [`webhdfs://` failed for want of a class](bugs/stores/webhdfs-lacks-a-class.md)
 - [Through WebHDFS, a file that was never closed was read in part](bugs/stores/webhdfs-unclosed-file-is-read-in-part.md)
