@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The mark was skipped only at the start of a file.
 
-**Fix.** In edges and lists of ids it is skipped at the start of any line. `--rows` is unchanged.
+**Fix.** In edges and lists of ids it is skipped at the start of any line. A later fix did the same for `--rows`.
 
 **Test.** `TabsTest.byteOrderMarkOfAJoinedFileIsNoPartOfAnId`, seen to fail without the fix.
 
