@@ -2,7 +2,6 @@ package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -11,24 +10,10 @@ import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
-import tessera.testkit.world.World;
 
 /** Each passes only while its bug shows. */
 @Tag("known-bug")
 class KnownFateBugsTest extends CountingCluster {
-  @Test
-  void commitWaitsForAnOutageAsLongAsARoundWould() {
-    Submission job = submit(counting(0));
-    await(() -> world.shared().read(World.SHARED + "/out/part-00000").isPresent());
-    world.eventQueue().after(60 * SECOND, world.shared().health().takeDown());
-    await(() -> job.state().stopped());
-
-    assertThrows(AssertionError.class, () -> assertThat(job.state()).isEqualTo(JobState.DONE));
-    world.eventQueue().runFor(60 * SECOND);
-    job.resume();
-    requireExact(job);
-  }
-
   @Test
   void jobThatPublishesEarlyStillTakesCheckpoints() {
     cluster.offer(
