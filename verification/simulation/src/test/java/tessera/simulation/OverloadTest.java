@@ -24,8 +24,12 @@ import tessera.jobs.counters.Counters;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.Status;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
@@ -40,6 +44,7 @@ class OverloadTest {
   @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
   private final Cluster cluster = new Cluster(world, ClusterShape.plain(WORKERS));
+  private final SimulatedClient operator = new SimulatedClient(cluster, "operator", 2 * SECOND);
 
   @Test
   void workerWhoseExecutorsCompeteIsNotNamedSlow() {
@@ -128,7 +133,10 @@ class OverloadTest {
     assertThat(events(serving, "recovery")).hasSize(1);
   }
 
-  /** From the verdict to the end of the epoch; empty if that ended for the worker's silence. */
+  /**
+   * From the verdict to the decision to do without the worker; empty if the epoch ended for its
+   * silence. The epoch may outlive the decision, but only by the open round and its checkpoint.
+   */
   private OptionalLong timeToLeaveOut(Submission job, int worker, ObjLongConsumer<Machine> delay) {
     Machine machine = cluster.workers().get(worker);
     String name = cluster.nameOf(machine);
@@ -136,11 +144,30 @@ class OverloadTest {
     await(() -> events(job, "slow_machine").size() == worker);
     Event verdict = events(job, "slow_machine").getLast();
     long start = world.eventQueue().now();
-    await(() -> causesAfter(job, verdict).anyMatch(cause -> cause.contains(name)));
+    BooleanSupplier ended = () -> causesAfter(job, verdict).anyMatch(cause -> cause.contains(name));
+    while (!ended.getAsBoolean() && !isMovingFrom(name)) {
+      assertThat(world.eventQueue().now() - start).isLessThan(60 * SECOND);
+      world.eventQueue().runFor(10 * MILLISECOND);
+    }
+    long wait = world.eventQueue().now() - start;
+    long openRound = status().round() + 1;
+    await(ended);
+    assertThat(status().round()).isLessThanOrEqualTo(openRound);
     delay.accept(machine, 0);
     return causesAfter(job, verdict).anyMatch((name + " stopped answering")::equals)
         ? OptionalLong.empty()
-        : OptionalLong.of(world.eventQueue().now() - start);
+        : OptionalLong.of(wait);
+  }
+
+  private boolean isMovingFrom(String worker) {
+    return status().detail().equals("moving partitions: " + worker + " is slow");
+  }
+
+  private Status.Job status() {
+    List<Reply> replies = new ArrayList<>();
+    operator.ask(new Request.Describe(), replies::add);
+    await(() -> !replies.isEmpty());
+    return ((Reply.Described) replies.getFirst()).status().jobs().getFirst();
   }
 
   private static Stream<String> causesAfter(Submission job, Event first) {
