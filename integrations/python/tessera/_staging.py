@@ -7,9 +7,11 @@ import hashlib
 import os
 import re
 import secrets
+import shutil
 import tempfile
 import time
 import warnings
+from pathlib import Path
 from typing import Any, Sequence
 from urllib.parse import unquote, urlsplit
 
@@ -125,7 +127,7 @@ class Staging:
     def __init__(self, directory: str | None, local: bool, job: str):
         self._directory = directory or (tempfile.gettempdir() if local else None)
         # A directory of the user's choice may be meant for a cluster that runs as someone else.
-        self._mode = 0o666 if directory else 0o600
+        self._shared = bool(directory)
         self._job = job
         self._files: list[tuple[Any, str, bool]] = []
 
@@ -139,9 +141,14 @@ class Staging:
         digest = hashlib.sha256(self._job.encode())
         digest.update(content)
         system, *directories = _locate(self._directory)
-        path, location = (f"{each.rstrip('/')}/tessera-frame-{digest.hexdigest()[:32]}.parquet" for each in directories)
+        name = f"tessera-frame-{digest.hexdigest()[:32]}.parquet"
+        if self._is_hidden(system):
+            name = f"tessera-frame-{digest.hexdigest()[32:]}/{name}"
+        path, location = (f"{each.rstrip('/')}/{name}" for each in directories)
         is_new = system.get_file_info(path).size != content.size
         self._files.append((system, path, is_new))
+        if self._is_hidden(system):
+            Path(path).parent.mkdir(0o711, exist_ok=True)
         if system.type_name == "local":
             self._write_locally(path, content)
         elif is_new:
@@ -149,11 +156,15 @@ class Staging:
                 file.write(content)
         return location
 
+    def _is_hidden(self, system: Any) -> bool:
+        """Such a file lies in a folder that others cannot list, so only those who are told its name can read it."""
+        return self._shared and system.type_name == "local"
+
     def _write_locally(self, path: str, content: Any) -> None:
         """The cluster knows a local file by its size and time, so the time is always the same."""
         draft = f"{path}.{secrets.token_hex(8)}"
         try:
-            with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, self._mode)) as file:
+            with open(draft, "xb", opener=lambda name, flags: os.open(name, flags, 0o666 if self._shared else 0o600)) as file:
                 file.write(content)
             os.utime(draft, (time.time(), _MODIFIED))
             os.replace(draft, path)
@@ -167,7 +178,10 @@ class Staging:
             system, path, is_new = self._files.pop()
             if is_new or not only_new:
                 try:
-                    system.delete_file(path)
+                    if self._is_hidden(system):
+                        shutil.rmtree(Path(path).parent)
+                    else:
+                        system.delete_file(path)
                 except FileNotFoundError:
                     pass
                 except OSError as error:

@@ -18,6 +18,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import errors
+from ._revocations import Revocations
 
 _CONNECT_SECONDS = 3
 # A controller answers within 10 seconds, even if only to say that it found no leader.
@@ -57,6 +58,7 @@ class Transport:
         self.timeout = timeout
         self.progress = progress
         self._credentials = directory / "credentials"
+        self._revocations = Revocations(self._credentials / "revoked.txt")
         self._addresses = _read_addresses(directory)
         self._lock = threading.Lock()
         self._current = 0
@@ -134,6 +136,7 @@ class Transport:
             # Nothing would end the wait on an idle connection that a firewall has dropped.
             idle = None if _is_scan(path) else self._take_idle()
             connection = idle or self._connect(controller, deadline)
+            self._revocations.check(connection)
             connection.sock.settimeout(_seconds_until(deadline, math.inf))
             status_if_broken = 504
             connection.request(method, path, content, {"Content-Type": "application/json"})
@@ -142,6 +145,7 @@ class Transport:
                 response = connection.getresponse()
                 body = response.read()
                 answer = body if response.getheader("Content-Type") in _BINARY else json.loads(body)
+            self._revocations.follow(connection, response)
             self._keep(controller, connection)
             connection = None
             return response.status, answer
@@ -178,6 +182,7 @@ class Transport:
     ) -> http.client.HTTPSConnection:
         host, port = self._addresses[controller]
         timeout = _seconds_until(deadline, most_seconds)
+        self._revocations.read()
         connection = http.client.HTTPSConnection(host, port, timeout=timeout, context=self._tls())
         try:
             connection.connect()

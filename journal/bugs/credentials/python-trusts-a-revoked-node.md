@@ -1,11 +1,13 @@
-# Python and HTTP clients trust a revoked node
+# Clients took a revoked node for a controller
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
-**Found by** an independent check of limits and credentials, which confirmed what the manual admitted.
+**Found by** an independent check of limits and credentials. The holder of a revoked node's directory listened at a stopped controller's address, and Python took its answer.
 
-**Cause.** They check only the authority's signature and the expiry, and are never told what was revoked.
+**Cause.** Python knew nothing of revocations. Java clients and commands were told of them by each controller, and forgot them when their process ended.
 
-**Fix.** None yet. Python could fetch the list and keep it in its directory. That would not protect a client that meets the revoked node first.
+**Fix.** Each HTTP response has the number of revoked serials, and Python fetches them when it grows. All clients append what they learn to `credentials/revoked.txt`, which every process reads, and which `grant` passes on. Python checks the server's serial before it sends a request.
 
-**Test.** `python-trusts-a-revoked-node`, which is expected to fail.
+**Tests.** `test_revoked_node_is_not_taken_for_a_controller`, which failed with the earlier Python client, `CredentialsTest.laterProcessesAndGrantsKnowWhatAClientHasHeardRevoked`, and the case `python-trusts-a-revoked-node`.
+
+**Cost.** One more request for each Python client of a cluster that has revoked anything. A client that meets a revoked node before any valid one cannot know better, and would also note serials that this node makes up; deleting the file undoes that. Programs such as curl must check the list themselves.

@@ -19,4 +19,4 @@ Date: 2027-01-07. Status: fixed.
 
 **What cannot be fixed.** Credentials of another name that were copied in and then replaced leave no trace: the directory and the authority are the same, byte for byte, as if that had never happened.
 Any valid credentials might have been there, so the only safe rule would revoke them all. The manual therefore promises the credentials that are in a directory and those that were granted there.
-The open case `revoke-misses-copied-credentials-of-another-name` shows it. The command could still exit with 1 whenever the present credentials were copied in; that has not been tried.
+The command [now exits with 1](revoke-misses-copied-credentials-of-another-name.md) in that case, and lists them.

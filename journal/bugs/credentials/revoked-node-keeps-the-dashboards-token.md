@@ -1,11 +1,14 @@
-# A revoked node keeps the dashboard's token
+# A revoked node kept the dashboard's token and ZooKeeper's password
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
-**Found by** an independent check of limits and credentials, which confirmed what the manual admitted.
+**Found by** an independent check of limits and credentials, which confirmed what the manual admitted. The token opens the jobs' logs, and whoever can write to an outside ZooKeeper can run code on the cluster.
 
-**Cause.** The token, and the password for an outside ZooKeeper, come from `secret.pem`, which every node has and nothing replaces.
+**Cause.** Both came from `secret.pem`, which every node has and nothing replaced.
 
-**Fix.** None yet. A plan for the token: revoking a node records a random salt with the leader, which only valid nodes can ask for. `status --token` would then need a leader, and scrapers a new token. The password needs a way to replace the secret.
+**Fix.** Once a node is revoked, the command has the leader record a random salt for the token, and adds a secret for ZooKeeper's password. [The decision](../../decisions/what-revoking-replaces.md) has the options.
 
-**Test.** `revoked-node-keeps-the-dashboards-token`, which is expected to fail.
+**Tests.** `CredentialsIT.revokingANodeChangesTheDashboardsToken`, which failed without the fix, and the case `revoked-node-keeps-the-dashboards-token`.
+`LeadershipTest.newSecretShutsOutTheOldPasswordAndControllersGoOnOnceTheyHaveIt` calls a method of the fix, so it was not run without it.
+
+**Cost.** Scrapers need the new token. A dashboard with a token asks the leader once more for each request for data, and `status --token` waits for a leader. With an outside ZooKeeper, the operator must copy `secret.pem` to the controllers, and the old password works until the first has it.

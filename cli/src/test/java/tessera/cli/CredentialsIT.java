@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.cli.Command.eventually;
 
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +22,7 @@ import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.client.TableClient;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.FreePorts;
 import tessera.protocol.Identity;
 import tessera.protocol.Status;
 
@@ -63,6 +68,7 @@ class CredentialsIT {
               .toList()) {
         Files.delete(Path.of(state, "revoked"));
       }
+      Files.deleteIfExists(work.resolve("cluster/credentials/revoked.txt"));
       cluster.up();
       assertThat(as("read", "status").exitsWith(1).err()).contains("were revoked");
       assertThat(Command.start(work, "cluster", "credentials", "cluster").succeeds().out())
@@ -84,6 +90,48 @@ class CredentialsIT {
 
       grant("update", "--name", "prod").succeeds();
       assertThat(cluster.start("status").succeeds().out()).doesNotContain("expire at");
+    }
+  }
+
+  @Test
+  void revokingANodeChangesTheDashboardsToken() throws Exception {
+    ClusterDirectory.createLocal(work.resolve("cluster"), 1, "");
+    Stream.of(grant("node"), grant("read")).toList().forEach(Command::succeeds);
+    int port = FreePorts.take(1).getFirst();
+    List<String> controller =
+        List.of("controller", "--id=0", "--state=state", "--dashboard=0.0.0.0:" + port);
+    Process running = as("cluster", controller.toArray()).process();
+    try {
+      String known = as("node", "status", "--token", "--timeout=120").succeeds().out().strip();
+      revoke("read").succeeds();
+      assertThat(statusOfLog(port, known)).isEqualTo(200);
+      assertThat(statusOfLog(port, "")).isEqualTo(401);
+
+      revoke("node").succeeds();
+
+      assertThat(statusOfLog(port, known)).isEqualTo(401);
+      assertThat(as("node", "status", "--token").exitsWith(1).out()).isEmpty();
+      String next = as("cluster", "status", "--token").succeeds().out().strip();
+      assertThat(statusOfLog(port, next)).isEqualTo(200);
+
+      running.destroyForcibly().waitFor();
+      running = as("cluster", controller.toArray()).process();
+      as("cluster", "status", "--timeout=120").succeeds();
+      assertThat(statusOfLog(port, known)).isEqualTo(401);
+      assertThat(statusOfLog(port, next)).isEqualTo(200);
+    } finally {
+      running.destroyForcibly().waitFor();
+    }
+  }
+
+  /** Waits while the dashboard finds no leader. */
+  private static int statusOfLog(int port, String token) {
+    URI log =
+        URI.create("http://127.0.0.1:%d/log?job=controller-0&token=%s".formatted(port, token));
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      HttpRequest request = HttpRequest.newBuilder(log).build();
+      return eventually()
+          .until(() -> http.send(request, BodyHandlers.discarding()).statusCode(), it -> it != 503);
     }
   }
 

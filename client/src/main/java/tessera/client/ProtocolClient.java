@@ -77,6 +77,7 @@ public final class ProtocolClient extends Client {
   /** Returns at once: the cluster need not be up yet. */
   public static ProtocolClient connect(ClusterDirectory cluster) throws IOException {
     Tls tls = new Tls(cluster.credentials());
+    cluster.credentials().noteRevocations();
     // The process may be a user's own program, so a bug here must not end it.
     LoopScheduler scheduler =
         new LoopScheduler(bug -> LoggerFactory.getLogger(Client.class).error("client bug", bug));

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.KeyMaterial;
@@ -30,16 +31,25 @@ final class RenewCommand implements Action {
   @Override
   public void perform() throws IOException {
     ClusterDirectory cluster = ClusterDirectory.open(directory);
-    KeyMaterial old = cluster.credentials().current();
+    String aboutTheOld = aboutTheOld(cluster);
     Identity renewed = cluster.renew(validity.duration).identity();
     System.err.printf(
         "Valid until %s. Copy %s to every machine.%n",
         renewed.expiry(), directory.resolve("credentials"));
-    System.err.println(
-        old.authority().isEmpty()
-            ? "The cluster now has an authority. Restart every node; the old key then stops working."
-            : "The old ones work until %s. To end that sooner: tessera cluster revoke %s %s"
-                .formatted(old.identity().expiry(), directory, old.identity().serialText()));
+    System.err.println(aboutTheOld);
     System.out.println(renewed.serialText());
+  }
+
+  private String aboutTheOld(ClusterDirectory cluster) throws IOException {
+    KeyMaterial old;
+    try {
+      old = cluster.credentials().current();
+    } catch (BadInputException _) {
+      return "The old ones were damaged. Their copies still work; \"tessera cluster credentials\" lists them.";
+    }
+    return old.authority().isEmpty()
+        ? "The cluster now has an authority. Restart every node; the old key then stops working."
+        : "The old ones work until %s. To end that sooner: tessera cluster revoke %s %s"
+            .formatted(old.identity().expiry(), directory, old.identity().serialText());
   }
 }

@@ -16,6 +16,7 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.command.CommandFailure;
+import tessera.cli.command.Token;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.Authority;
@@ -63,16 +64,21 @@ final class RevokeCommand implements Action {
     try (ProtocolClient client = ProtocolClient.connect(cluster)) {
       for (long serial : serials) {
         revoke(client, serial);
+        cluster.credentials().revoked().addAll(List.of(serial));
         System.err.println("Revoked " + HexFormat.of().toHexDigits(serial) + ".");
       }
+      if (meant.stream().anyMatch(held -> held.certain() && held.identity().isNode())) {
+        replaceWhatNodesKnow(cluster, client);
+      }
+      List<Long> revoked = client.revoked();
       List<Long> doubtful =
           meant.stream()
               .map(RevokeCommand::serialOf)
-              .filter(each -> !client.revoked().contains(each) && !serials.contains(each))
+              .filter(each -> !revoked.contains(each))
               .toList();
       if (!doubtful.isEmpty()) {
         throw new CommandFailure(
-            "%s may also have held %s, issued earlier under its name; revoke by serial any that are not another holder's"
+            "%s may also have held %s, since a copy leaves no note; revoke by serial any that are not another holder's"
                 .formatted(
                     which,
                     String.join(
@@ -84,6 +90,24 @@ final class RevokeCommand implements Action {
                 + " may also have held other credentials, which only the authority can list; repeat this in its directory");
       }
     }
+  }
+
+  /** Only once the node is shut out, or it could learn the new ones. */
+  private static void replaceWhatNodesKnow(ClusterDirectory cluster, ProtocolClient client)
+      throws IOException {
+    Token.change(client);
+    System.err.println("The dashboard has a new token, which \"tessera status --token\" prints.");
+    if (cluster.zooKeeper().isEmpty()) {
+      return;
+    }
+    if (cluster.authority().isEmpty()) {
+      throw new CommandFailure(
+          "a revoked node keeps the password for ZooKeeper, which only the authority can replace; repeat this in its directory");
+    }
+    cluster.addSecret();
+    System.err.printf(
+        "Copy %s to every controller, and back it up. ZooKeeper's password changes as soon as one has it.%n",
+        cluster.path().resolve("credentials/secret.pem"));
   }
 
   private void revoke(ProtocolClient client, long serial) {
@@ -103,11 +127,16 @@ final class RevokeCommand implements Action {
     List<Authority.Grant> issued = authority.isPresent() ? authority.get().issued() : List.of();
     if (which.matches("\\p{XDigit}{16}")) {
       long serial = HexFormat.fromHexDigitsToLong(which);
-      if (issued.stream().noneMatch(grant -> grant.identity().serial() == serial)) {
+      Optional<Identity> known =
+          issued.stream()
+              .map(Authority.Grant::identity)
+              .filter(it -> it.serial() == serial)
+              .findAny();
+      if (known.isEmpty()) {
         System.err.println(directory + " has no note of issuing " + which + "; check the serial.");
       }
-      // Only the serial is used.
-      return List.of(new Held(new Identity(Role.READ, serial, 0), true));
+      // Unknown credentials may be a node's.
+      return List.of(new Held(known.orElse(new Identity(Role.NODE, serial, 0)), true));
     }
     List<Held> named =
         issued.stream()

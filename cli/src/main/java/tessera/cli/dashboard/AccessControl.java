@@ -5,21 +5,37 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.handler.codec.http.HttpHeaders;
 import java.security.MessageDigest;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.cli.http.HttpReply;
 
 /** Decides who may look: anyone on this machine if there is no token, or else whoever has it. */
-record AccessControl(Optional<String> token, int port) {
+final class AccessControl {
   private static final String BEARER = "Bearer ";
+
+  private final Optional<Supplier<String>> token;
+  private final int port;
+  private volatile String lastKnown = "";
+
+  /** The supplier of the token asks the leader, and throws if there is none. */
+  AccessControl(Optional<Supplier<String>> token, int port) {
+    this.token = token;
+    this.port = port;
+  }
 
   /** A job may print secrets, so its log is not for everyone who can log in to this machine. */
   boolean showsLogs() {
     return token.isPresent();
   }
 
-  /** The answer to a request that may not go on as it is. */
-  Optional<HttpReply> stop(HttpHeaders request, String path, String tokenInQuery) {
+  /**
+   * The answer to a request that may not go on as it is.
+   *
+   * @param forData false for the page's own files, which must also load while there is no leader
+   */
+  Optional<HttpReply> stop(HttpHeaders request, String path, String tokenInQuery, boolean forData) {
     if (token.isEmpty()) {
       // A web page can point a name of its own at loopback, but cannot hide that name.
       String host = request.get("Host", "localhost");
@@ -29,16 +45,26 @@ record AccessControl(Optional<String> token, int port) {
     }
     // Cookies are shared by all ports of a host, and so by the dashboards of several clusters.
     String cookie = "tessera-" + port + "=";
-    boolean inQuery = matches(tokenInQuery);
-    if (inQuery && path.equals("/")) {
+    List<String> offered =
+        Stream.of(
+                Stream.of(tokenInQuery),
+                after(BEARER, request, "Authorization"),
+                after(cookie, request, "Cookie"))
+            .flatMap(each -> each)
+            .filter(each -> !each.isEmpty())
+            .toList();
+    String known = lastKnown;
+    if (!offered.isEmpty() && (forData || !isAmong(known, offered))) {
+      known = token.get().get();
+      lastKnown = known;
+    }
+    if (!tokenInQuery.isEmpty() && isAmong(known, List.of(tokenInQuery)) && path.equals("/")) {
       return Optional.of(
           HttpReply.text(303, "The token is now in a cookie.")
-              .with("Set-Cookie", cookie + token.get() + "; HttpOnly; SameSite=Lax")
+              .with("Set-Cookie", cookie + known + "; HttpOnly; SameSite=Lax")
               .with("Location", "./"));
     }
-    if (inQuery
-        || Stream.concat(after(BEARER, request, "Authorization"), after(cookie, request, "Cookie"))
-            .anyMatch(this::matches)) {
+    if (isAmong(known, offered)) {
       return Optional.empty();
     }
     String advice =
@@ -53,7 +79,8 @@ record AccessControl(Optional<String> token, int port) {
         .map(part -> part.substring(prefix.length()));
   }
 
-  private boolean matches(String offered) {
-    return MessageDigest.isEqual(token.orElseThrow().getBytes(UTF_8), offered.getBytes(UTF_8));
+  private static boolean isAmong(String token, List<String> offered) {
+    return offered.stream()
+        .anyMatch(each -> MessageDigest.isEqual(token.getBytes(UTF_8), each.getBytes(UTF_8)));
   }
 }

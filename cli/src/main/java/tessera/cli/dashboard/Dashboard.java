@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.Optional;
+import java.util.function.Supplier;
 import tessera.cli.command.Token;
 import tessera.cli.http.HttpConnection;
 import tessera.client.ProtocolClient;
@@ -23,7 +24,7 @@ import tessera.net.cluster.ClusterDirectory;
  * @param host at which others reach it
  * @param token what it asks for, if it listens beyond loopback
  */
-public record Dashboard(ServerSocketChannel port, String host, Optional<String> token) {
+public record Dashboard(ServerSocketChannel port, String host, Optional<Token> token) {
   private static final int FIRST_PORT = 7300;
   private static final int MAX_CONNECTIONS = 1000;
   private static final long MAX_UNREAD_BYTES = 64 << 20;
@@ -50,8 +51,8 @@ public record Dashboard(ServerSocketChannel port, String host, Optional<String> 
       throw new IOException("--dashboard: cannot listen at " + wanted + ": " + e.getMessage(), e);
     }
     InetAddress bound = port.socket().getInetAddress();
-    Optional<String> token =
-        bound.isLoopbackAddress() ? Optional.empty() : Optional.of(Token.of(cluster));
+    Optional<Token> token =
+        bound.isLoopbackAddress() ? Optional.empty() : Optional.of(new Token(cluster));
     return new Dashboard(port, bound.isAnyLocalAddress() ? ownHost : address.host(), token);
   }
 
@@ -78,12 +79,13 @@ public record Dashboard(ServerSocketChannel port, String host, Optional<String> 
 
   /** Begins to answer, on daemon threads. */
   public void open(ProtocolClient client, String clusterId) {
-    serve(new LeaderSource(client, clusterId));
+    ProtocolClient leader = client.withTimeout(LeaderSource.PATIENCE);
+    serve(new LeaderSource(client, clusterId), token.map(own -> () -> own.current(leader)));
   }
 
   /** Returns the listener's thread, whose shutdown closes the port. */
-  EventLoopGroup serve(ClusterSource source) {
-    AccessControl access = new AccessControl(token, port.socket().getLocalPort());
+  EventLoopGroup serve(ClusterSource source, Optional<Supplier<String>> currentToken) {
+    AccessControl access = new AccessControl(currentToken, port.socket().getLocalPort());
     FairQuota openRequests = new FairQuota(Routes.MAX_OPEN_REQUESTS);
     var limiter = new ConnectionLimiter(MAX_CONNECTIONS, MAX_UNREAD_BYTES, System::nanoTime);
     return Transport.serve(

@@ -18,7 +18,7 @@ import tessera.protocol.TableInfo;
  * looking, and however many look, the leader describes its workers about once a second at most.
  */
 final class LeaderSource implements ClusterSource {
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final long LEAST_AGE_NANOS = Duration.ofMillis(500).toNanos();
   private static final long AGE_NANOS_EACH_WORKER = Duration.ofMillis(2).toNanos();
 

@@ -21,6 +21,9 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
       Map.of(
           "html", "text/html", "css", "text/css", "js", "text/javascript", "svg", "image/svg+xml");
 
+  private static final List<String> DATA =
+      List.of("/metrics", "/api/overview", "/api/events", "/log");
+
   /** Each may wait for the leader, and make an answer of megabytes. */
   static final int MAX_OPEN_REQUESTS = 64;
 
@@ -45,8 +48,9 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
       } else if (uri.path().equals("/health/live")) {
         return HttpReply.text(200, "ok");
       }
+      boolean forData = DATA.contains(uri.path());
       Optional<HttpReply> refusal =
-          access.stop(request.headers(), uri.path(), parameter(uri, "token", ""));
+          access.stop(request.headers(), uri.path(), parameter(uri, "token", ""), forData);
       return refusal.isPresent() ? refusal.get() : admitted(uri);
     } catch (RequestException e) {
       return HttpReply.text(503, String.valueOf(e.getMessage()));
@@ -57,7 +61,7 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
 
   private HttpReply admitted(QueryStringDecoder uri) throws IOException {
     String path = uri.path();
-    if (!List.of("/metrics", "/api/overview", "/api/events", "/log").contains(path)) {
+    if (!DATA.contains(path)) {
       return asset(path.equals("/") ? "/index.html" : path);
     }
     // By path too, so that a host whose pages wait for events can still have its metrics.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.client.ProtocolClient;
+import tessera.net.cluster.RevocationList;
 
 /**
  * A request that has been routed and admitted.
@@ -12,7 +13,11 @@ import tessera.client.ProtocolClient;
  * @param path the variable segments of the path, decoded
  */
 record ApiRequest(
-    ProtocolClient leader, List<String> path, Map<String, List<String>> query, byte[] body) {
+    ProtocolClient leader,
+    RevocationList revoked,
+    List<String> path,
+    Map<String, List<String>> query,
+    byte[] body) {
   /** The job or table that the path names first. */
   String name() {
     return path.getFirst();

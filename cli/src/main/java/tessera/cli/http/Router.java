@@ -13,10 +13,12 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.cli.command.Json;
 import tessera.cli.http.ApiException.Code;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
@@ -31,6 +33,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
   static final List<HttpRoute> ROUTES =
       List.of(
           new HttpRoute("GET", "/v1/status", READ, HEAVY, JobEndpoints::status),
+          new HttpRoute("GET", "/v1/revoked", READ, LIGHT, Router::revoked),
           new HttpRoute("GET", "/v1/jobs", READ, LIGHT, JobEndpoints::list),
           new HttpRoute("GET", "/v1/jobs/*", READ, LIGHT, JobEndpoints::describe),
           new HttpRoute("PUT", "/v1/jobs/*", SUBMIT, HEAVY, JobEndpoints::submit),
@@ -148,6 +151,11 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
 
   @Override
   public HttpReply answer(HttpRequest head, byte[] body) {
+    // The list only grows, so its length tells a client when to ask for it again.
+    return reply(head, body).with("Tessera-Revoked", String.valueOf(credentials.revoked().size()));
+  }
+
+  private HttpReply reply(HttpRequest head, byte[] body) {
     try {
       return route(head.method().name(), new QueryStringDecoder(head.uri()), body);
     } catch (ApiException e) {
@@ -191,11 +199,22 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
         var _ = JsonBody.parse(body);
       }
       ApiRequest request =
-          new ApiRequest(leader, route.match(path).orElseThrow(), uri.parameters(), body);
+          new ApiRequest(
+              leader,
+              credentials.revoked(),
+              route.match(path).orElseThrow(),
+              uri.parameters(),
+              body);
       return route.action().apply(request);
     } finally {
       openRequests.release(peer.serial(), cost);
     }
+  }
+
+  /** What this controller knows, so that it needs no leader. */
+  private static Json revoked(ApiRequest request) {
+    return new Json()
+        .put("serials", request.revoked().all().stream().map(HexFormat.of()::toHexDigits).toList());
   }
 
   /** Each character of a request line stands for one byte. */

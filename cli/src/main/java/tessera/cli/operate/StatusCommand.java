@@ -12,6 +12,7 @@ import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Token;
 import tessera.client.ProtocolClient;
+import tessera.client.RequestException;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Status;
 
@@ -40,11 +41,7 @@ public final class StatusCommand implements Action {
   @Override
   public void perform() throws IOException {
     if (token) {
-      ClusterDirectory own = cluster.open();
-      if (!own.credentials().identity().isNode()) {
-        throw new CommandFailure("permission denied: --token needs the role node");
-      }
-      System.out.println(Token.of(own));
+      System.out.println(tokenOf(cluster.open()));
       return;
     }
     ClusterDirectory directory = cluster.open();
@@ -57,6 +54,23 @@ public final class StatusCommand implements Action {
         System.out.println(StatusText.of(status));
         warnings.forEach(warning -> System.out.println("\nWarning: " + warning));
       }
+    }
+  }
+
+  private String tokenOf(ClusterDirectory own) throws IOException {
+    if (!own.credentials().identity().isNode()) {
+      throw new CommandFailure("permission denied: --token needs the role node");
+    }
+    try (ProtocolClient client = ProtocolClient.connect(own).withTimeout(timeout)) {
+      return new Token(own).current(client);
+    } catch (RequestException e) {
+      if (e.reason().refused()) {
+        throw e;
+      }
+      // A deployment may need the token before its cluster first runs.
+      System.err.println(
+          "No leader answered, so this is the cluster's first token. Revoking a node replaces it.");
+      return new Token(own).initial();
     }
   }
 }

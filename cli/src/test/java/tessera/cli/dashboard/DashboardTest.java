@@ -209,9 +209,9 @@ class DashboardTest {
   }
 
   private String serve(ClusterSource source, Optional<String> token) throws IOException {
-    Dashboard dashboard = new Dashboard(Dashboard.onLoopback(0).port(), Address.LOOPBACK, token);
+    Dashboard dashboard = Dashboard.onLoopback(0);
     port = dashboard.port().socket().getLocalPort();
-    server = dashboard.serve(source);
+    server = dashboard.serve(source, token.map(fixed -> () -> fixed));
     return dashboard.url();
   }
 

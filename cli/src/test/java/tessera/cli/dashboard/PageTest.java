@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -24,7 +25,7 @@ class PageTest {
   void open() throws IOException {
     cluster.standbysPage = STANDBY;
     Dashboard dashboard = Dashboard.onLoopback(0);
-    server = dashboard.serve(cluster);
+    server = dashboard.serve(cluster, Optional.empty());
     browser = new Browser();
     browser.open(dashboard.url());
     browser.awaitText("barrier", "worker-617");

@@ -204,6 +204,16 @@ public sealed interface Request {
   record ListRevoked() implements Request {}
 
   /**
+   * Changes the dashboard's token, which a revoked node knows. Answered by {@link Reply.Accepted}.
+   *
+   * @param salt is random
+   */
+  record ChangeToken(long salt) implements Request {}
+
+  /** Answered by {@link Reply.TokenSalt}. */
+  record ReadTokenSalt() implements Request {}
+
+  /**
    * About published tables. One that names a version may be answered by {@link Reply.VersionGone}.
    */
   sealed interface OfTables extends Request {}

@@ -367,6 +367,8 @@ final class Leader {
       case Request.Profile profile -> forward(profile.worker(), profile, client);
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));
+      case Request.ChangeToken(long salt) -> revocations.changeToken(salt, client);
+      case Request.ReadTokenSalt _ -> client.accept(new Reply.TokenSalt(revocations.tokenSalt()));
     }
   }
 

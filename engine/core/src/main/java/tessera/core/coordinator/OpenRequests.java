@@ -139,6 +139,8 @@ final class OpenRequests {
           Request.ListJobs _,
           Request.Revoke _,
           Request.ListRevoked _,
+          Request.ChangeToken _,
+          Request.ReadTokenSalt _,
           Request.ListTables _,
           Request.ListKept _,
           Request.Lookup _,

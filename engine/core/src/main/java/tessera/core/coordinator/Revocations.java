@@ -2,6 +2,7 @@ package tessera.core.coordinator;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.metadata.Term;
@@ -18,10 +19,14 @@ import tessera.protocol.spi.Network;
  */
 final class Revocations {
   private static final String KEY = "revoked";
+  private static final String SALT_KEY = "token-salt";
   private static final int MAX_NAMED = 5;
 
   /** Of each revoked certificate. Every release must be able to read this, so it never changes. */
   private record Stored(List<Long> serials) {}
+
+  /** Goes into the dashboard's token. A node that was revoked before never learns it. */
+  private record Salt(long value) {}
 
   private final Term term;
   private final Network network;
@@ -29,15 +34,31 @@ final class Revocations {
   /** What the metadata store has, or is about to have. */
   private List<Long> serials;
 
+  private Optional<Long> tokenSalt;
+
   Revocations(Term term, Network network) {
     this.term = term;
     this.network = network;
     serials = term.inherited(KEY, Stored.class).map(Stored::serials).orElse(List.of());
     network.revoke(serials);
+    tokenSalt = term.inherited(SALT_KEY, Salt.class).map(Salt::value);
   }
 
   List<Long> serials() {
     return serials;
+  }
+
+  Optional<Long> tokenSalt() {
+    return tokenSalt;
+  }
+
+  void changeToken(long salt, Consumer<Reply> client) {
+    term.write(
+        new Term.Changes().put(SALT_KEY, Salt.class, new Salt(salt)),
+        () -> {
+          tokenSalt = Optional.of(salt);
+          client.accept(new Reply.Accepted());
+        });
   }
 
   void revoke(Request.Revoke request, Status status, Consumer<Reply> client) {

@@ -47,7 +47,6 @@ public final class ClusterDirectory {
 
   private static final String FORMAT = "1";
   private static final String NODES = "nodes";
-  private static final int SECRET_BYTES = 32;
 
   /** The files and directories that {@link #create} makes. */
   public static final List<String> ENTRIES = List.of(SETTINGS, CREDENTIALS, AUTHORITY);
@@ -263,13 +262,15 @@ public final class ClusterDirectory {
 
   /** Refuses a copy of the directory that does not have the authority. */
   public Authority requireAuthority() throws IOException {
+    Optional<Authority> authority = authority();
+    if (authority.isPresent()) {
+      return authority.get();
+    }
     String advice =
         credentials().current().authority().isPresent()
             ? "use the directory that \"cluster init\" or \"cluster up\" made"
             : "stop the cluster, and give it one with \"tessera cluster renew\"";
-    return authority()
-        .orElseThrow(
-            () -> new BadInputException(path + " has no certificate authority; " + advice));
+    throw new BadInputException(path + " has no certificate authority; " + advice);
   }
 
   /**
@@ -287,8 +288,13 @@ public final class ClusterDirectory {
       noteReplaced(output, replaced);
     }
     Authority.Grant grant = authority.issue(name, role, validity, output.resolve(CREDENTIALS));
+    Path revoked = output.resolve(CREDENTIALS).resolve(Credentials.REVOKED_FILE);
+    RevocationList known = new RevocationList();
+    known.readNotes(revoked);
+    known.noteIn(revoked);
+    known.readNotes(path.resolve(CREDENTIALS).resolve(Credentials.REVOKED_FILE));
     if (role == Role.NODE) {
-      writeSecret(output, credentials().secret());
+      secretsIn(output).write(credentials().secrets());
       Path zooKeeperSettings = path.resolve(ZOOKEEPER_SETTINGS);
       if (Files.exists(zooKeeperSettings)) {
         DurableFiles.write(output.resolve(ZOOKEEPER_SETTINGS), Files.readString(zooKeeperSettings));
@@ -324,7 +330,7 @@ public final class ClusterDirectory {
   /**
    * Credentials that a granted directory has held.
    *
-   * @param certain false if they were only issued earlier under its name, perhaps to another holder
+   * @param certain false if it only may have held them, and they may be another holder's
    */
   public record Held(Identity identity, boolean certain) {}
 
@@ -346,15 +352,29 @@ public final class ClusterDirectory {
     }
     List<Long> noted = held.stream().map(each -> each.identity().serial()).toList();
     if (current.isPresent() && !granted.wasGrantedInPlace() && authority().isPresent()) {
-      for (Identity namesake : requireAuthority().earlierNamesakes(current.get())) {
-        if (!noted.contains(namesake.serial())) {
-          held.add(new Held(namesake, false));
+      boolean copiedIn =
+          Files.exists(folder.resolve(GRANTED_AT))
+              && !noted.contains(current.get().getSerialNumber().longValue());
+      for (Identity other :
+          copiedIn ? copyableInto(granted) : requireAuthority().earlierNamesakes(current.get())) {
+        if (!noted.contains(other.serial())
+            && other.serial() != current.get().getSerialNumber().longValue()) {
+          held.add(new Held(other, false));
         }
       }
     }
     held.removeIf(each -> each.identity().hasExpired(Instant.now()));
     current.flatMap(Certificates::identity).ifPresent(own -> held.add(new Held(own, true)));
     return held.stream().distinct().toList();
+  }
+
+  /** A copy that another has replaced leaves no trace, except that a node's leaves the secret. */
+  private List<Identity> copyableInto(ClusterDirectory granted) throws IOException {
+    boolean forNodes = secretsIn(granted.path).exists();
+    return requireAuthority().issued().stream()
+        .map(Authority.Grant::identity)
+        .filter(identity -> forNodes || !identity.isNode())
+        .toList();
   }
 
   /** Whether {@code grant} wrote the present credentials here, and so noted all before them. */
@@ -393,12 +413,21 @@ public final class ClusterDirectory {
 
   /** Replaces this directory's own credentials. A cluster that has no authority gets one. */
   public Authority.Grant renew(Duration validity) throws IOException {
-    if (credentials().current().authority().isEmpty() && authority().isEmpty()) {
+    if (authority().isEmpty() && credentials().current().authority().isEmpty()) {
       // What was derived from the shared key stays as it is, so the metadata can still be read.
-      writeSecret(path, credentials().secret());
+      secretsIn(path).write(credentials().secrets());
       new Authority(path.resolve(AUTHORITY), id).create();
     }
     return requireAuthority().issue(NODES, Role.NODE, validity, path.resolve(CREDENTIALS));
+  }
+
+  /**
+   * Adds a secret, which controllers make the password for an outside ZooKeeper once they have it.
+   * Only the authority's directory may, so that no two copies of the file go separate ways.
+   */
+  public void addSecret() throws IOException {
+    var unused = requireAuthority();
+    secretsIn(path).writeWithNew(credentials().secrets());
   }
 
   private void checkGrantable(Path output, Role role) throws IOException {
@@ -411,7 +440,7 @@ public final class ClusterDirectory {
     if (!open(output).id.equals(id)) {
       throw new BadInputException(output + " is for another cluster; choose another --output");
     }
-    boolean forNodes = Files.exists(output.resolve(CREDENTIALS).resolve(Credentials.SECRET_FILE));
+    boolean forNodes = secretsIn(output).exists();
     if (forNodes && role != Role.NODE) {
       throw new BadInputException(
           output + " holds what only nodes may have; choose another --output for a client");
@@ -515,16 +544,13 @@ public final class ClusterDirectory {
     Authority authority = new Authority(path.resolve(AUTHORITY), id);
     authority.create();
     authority.issue(NODES, Role.NODE, validity, path.resolve(CREDENTIALS));
-    byte[] secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
-    writeSecret(path, secret);
+    secretsIn(path).writeWithNew(List.of());
     writeSettings(path);
     return this;
   }
 
-  private static void writeSecret(Path directory, byte[] secret) throws IOException {
-    Pem.write(
-        directory.resolve(CREDENTIALS).resolve(Credentials.SECRET_FILE), "TESSERA SECRET", secret);
+  private static SecretFile secretsIn(Path directory) {
+    return new SecretFile(directory.resolve(CREDENTIALS));
   }
 
   /** Called last, so that a directory with settings always has its credentials. */

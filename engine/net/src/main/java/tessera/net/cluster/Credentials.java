@@ -7,9 +7,11 @@ import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
@@ -21,7 +23,7 @@ import tessera.protocol.Identity;
  * while the process runs; see {@link #reload}. Safe for any thread.
  */
 public final class Credentials {
-  static final String SECRET_FILE = "secret.pem";
+  static final String REVOKED_FILE = "revoked.txt";
 
   private static final Logger LOG = LoggerFactory.getLogger(Credentials.class);
 
@@ -31,6 +33,7 @@ public final class Credentials {
   /** A signature takes milliseconds to check. Only certificates that passed are kept. */
   private final Map<X509Certificate, Identity> verified = new ConcurrentHashMap<>();
 
+  private final AtomicBoolean noting = new AtomicBoolean();
   private volatile KeyMaterial current;
   private String lastComplaint = "";
 
@@ -41,6 +44,7 @@ public final class Credentials {
     this.folder = folder;
     current = KeyMaterial.read(folder);
     verified.put(current.certificate(), current.identity());
+    revoked.readNotes(folder.resolve(REVOKED_FILE));
   }
 
   /** Has the JDK compute its tables for the curve, which is most of the cost of a first key. */
@@ -58,6 +62,16 @@ public final class Credentials {
 
   public RevocationList revoked() {
     return revoked;
+  }
+
+  /**
+   * Notes beside these credentials what is revoked from now on. A client has no state directory,
+   * and its next process would otherwise take a revoked node for a controller.
+   */
+  public void noteRevocations() {
+    if (noting.compareAndSet(false, true)) {
+      revoked.noteIn(folder.resolve(REVOKED_FILE));
+    }
   }
 
   /** What a certificate says, if the cluster's authority signed it. It may since have lapsed. */
@@ -106,16 +120,18 @@ public final class Credentials {
     }
   }
 
-  /**
-   * Random bytes that all nodes share and no client has. They outlast a change of keys, so the
-   * dashboard's token and the password for an external ZooKeeper are derived from them.
-   */
+  /** The first of {@link #secrets}, which outlasts every change of keys. */
   public byte[] secret() throws IOException {
+    return secrets().get(0);
+  }
+
+  /** What the {@link SecretFile} holds now, the oldest first. */
+  public List<byte[]> secrets() throws IOException {
     requireNodeRole("read the nodes' secret");
-    Path file = folder.resolve(SECRET_FILE);
-    return current.authority().isEmpty() && !Files.exists(file)
-        ? current.key().getEncoded()
-        : Pem.read(file);
+    SecretFile file = new SecretFile(folder);
+    return current.authority().isEmpty() && !file.exists()
+        ? List.of(current.key().getEncoded())
+        : file.read();
   }
 
   private void requireNodeRole(String action) {

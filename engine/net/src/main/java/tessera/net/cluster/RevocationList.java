@@ -1,6 +1,12 @@
 package tessera.net.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HexFormat;
@@ -25,6 +31,10 @@ public final class RevocationList {
 
   public boolean contains(long serial) {
     return serials.contains(serial);
+  }
+
+  public int size() {
+    return serials.size();
   }
 
   public List<Long> all() {
@@ -60,6 +70,32 @@ public final class RevocationList {
   public void follow(Path file) throws IOException {
     read(file);
     startDaemon("follow-revoked", () -> reread(file));
+  }
+
+  /** Reads a file of {@link #noteIn}, but for lines that are damaged. */
+  void readNotes(Path file) {
+    try (Stream<String> lines = Files.lines(file, ISO_8859_1)) {
+      addAll(
+          lines
+              .filter(line -> line.matches("[0-9a-f]{16}"))
+              .map(HexFormat::fromHexDigitsToLong)
+              .toList());
+    } catch (IOException | UncheckedIOException e) {
+      // There are none yet. Every node that this process talks to tells it of revocations.
+    }
+  }
+
+  /** Appends a line for each new serial. Any number of clients, also Python's, share the file. */
+  void noteIn(Path file) {
+    addListener(
+        added -> {
+          try {
+            Files.write(
+                file, added.stream().map(HexFormat.of()::toHexDigits).toList(), CREATE, APPEND);
+          } catch (IOException e) {
+            // Credentials are often mounted read-only. This process still knows.
+          }
+        });
   }
 
   private static void startDaemon(String name, Runnable action) {

@@ -115,6 +115,40 @@ class CredentialsTest {
   }
 
   @Test
+  void credentialsOfAnotherNameThatWereCopiedInAndReplacedAreStillHeld() throws IOException {
+    grant("billing", Role.READ);
+    Identity spring = grant("spring", Role.READ).identity();
+    grant("autumn", Role.READ);
+    Path billing = work.resolve("billing");
+    for (String source : List.of("spring", "autumn")) {
+      for (String file : List.of("credentials/certificate.pem", "credentials/key.pem")) {
+        Files.write(billing.resolve(file), Files.readAllBytes(work.resolve(source).resolve(file)));
+      }
+    }
+
+    for (int grants = 0; grants < 2; grants++) {
+      assertThat(cluster.heldBy(ClusterDirectory.open(billing)))
+          .filteredOn(held -> !held.certain())
+          .containsExactly(new Held(spring, false));
+      grant("billing", Role.READ);
+    }
+  }
+
+  @Test
+  void renewingReplacesDamagedCredentials() throws IOException {
+    byte[] secret = cluster.credentials().secret();
+    for (String file : List.of("certificate.pem", "key.pem", "authority.pem")) {
+      Files.writeString(cluster.path().resolve("credentials").resolve(file), "damaged!");
+
+      Identity renewed = ClusterDirectory.open(cluster.path()).renew(DAY).identity();
+
+      Credentials after = ClusterDirectory.open(cluster.path()).credentials();
+      assertThat(after.identity()).isEqualTo(renewed);
+      assertThat(after.secret()).isEqualTo(secret);
+    }
+  }
+
+  @Test
   void copyOfAWholeGrantedDirectoryHidesNoEarlierCredentialsOfItsName() throws IOException {
     Identity first = cluster.grant("billing", Role.READ, DAY, work.resolve("billing")).identity();
     Identity next = cluster.grant("billing", Role.READ, DAY, work.resolve("next")).identity();
@@ -224,6 +258,28 @@ class CredentialsTest {
     assertThat(restarted.secret()).isEqualTo(secret);
     assertThatThrownBy(() -> restarted.verify(old.credentials().current().certificate()))
         .isInstanceOf(CertificateException.class);
+  }
+
+  @Test
+  void damagedLaterSecretIsNotUsed() throws IOException {
+    cluster.addSecret();
+    List<byte[]> secrets = cluster.credentials().secrets();
+    assertThat(grant("machine", Role.NODE).secrets()).hasSize(2).containsExactlyElementsOf(secrets);
+
+    secrets.get(1)[0] ^= 1;
+    new SecretFile(cluster.path().resolve("credentials")).write(secrets);
+
+    assertThat(cluster.credentials().secrets()).containsExactly(secrets.get(0));
+  }
+
+  @Test
+  void laterProcessesAndGrantsKnowWhatAClientHasHeardRevoked() throws IOException {
+    cluster.credentials().noteRevocations();
+    cluster.credentials().revoked().addAll(List.of(7L));
+
+    assertThat(ClusterDirectory.open(cluster.path()).credentials().revoked().all())
+        .containsExactly(7L);
+    assertThat(grant("client", Role.READ).revoked().all()).containsExactly(7L);
   }
 
   @Test

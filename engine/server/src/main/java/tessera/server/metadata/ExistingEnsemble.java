@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.zookeeper.CreateMode;
@@ -22,6 +23,7 @@ import org.apache.zookeeper.common.X509Exception;
 import org.apache.zookeeper.data.ACL;
 import org.apache.zookeeper.data.Id;
 import org.apache.zookeeper.data.Stat;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
@@ -31,7 +33,7 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * An ensemble that the user runs. The leader holds an ephemeral node, so a takeover waits for the
- * shortest session that the ensemble allows. Only holders of the nodes' secret can touch its
+ * shortest session that the ensemble allows. Only holders of the nodes' newest secret can touch its
  * znodes. {@link ClusterDirectory#zooKeeperSettings} set up the client, TLS included.
  *
  * <p>Another user of the ensemble may have made the root first, so each session checks whose it is.
@@ -50,6 +52,7 @@ public final class ExistingEnsemble implements Ensemble {
   private static final Set<String> CREATORS_SCHEMES = Set.of("x509", "sasl");
 
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(10);
+  private static final Duration SECRET_POLL = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(100);
 
   /** How long the others have to take over after this controller has stepped down. */
@@ -58,7 +61,10 @@ public final class ExistingEnsemble implements Ensemble {
   private final ClusterDirectory cluster;
   private final Credentials credentials;
   private final ZKClientConfig config = new ZKClientConfig();
-  private final byte[] password;
+
+  /** One for each of the nodes' secrets. A session gives all, and admits only the last. */
+  private volatile List<String> passwords;
+
   private volatile String problem = "";
   private volatile Role role;
   private volatile boolean steppingDown;
@@ -68,7 +74,7 @@ public final class ExistingEnsemble implements Ensemble {
     this.cluster = cluster;
     credentials = cluster.credentials();
     role = cluster.ports().size() == 1 ? Role.LEADER : Role.UNKNOWN;
-    password = ("tessera:" + Bytes.sha256(credentials.secret())).getBytes(US_ASCII);
+    passwords = readPasswords();
     cluster
         .zooKeeperSettings()
         .forEach((name, value) -> config.setProperty((String) name, (String) value));
@@ -96,6 +102,7 @@ public final class ExistingEnsemble implements Ensemble {
   public static ExistingEnsemble start(ClusterDirectory cluster, Consumer<Throwable> broken)
       throws IOException {
     ExistingEnsemble ensemble = new ExistingEnsemble(cluster);
+    Ensemble.startThread("follow-secret", ensemble::followSecret, broken);
     if (cluster.ports().size() > 1) {
       Ensemble.startThread("leader-election", ensemble::contend, broken);
     }
@@ -129,8 +136,9 @@ public final class ExistingEnsemble implements Ensemble {
 
   private ClientSession open(int timeoutMillis) throws IOException {
     ZooKeeper client = new ZooKeeper(cluster.zooKeeper(), timeoutMillis, _ -> {}, config);
-    client.addAuthInfo("digest", password);
-    ClientSession session = new ClientSession(client, access());
+    List<String> known = passwords;
+    known.forEach(password -> client.addAuthInfo("digest", password.getBytes(US_ASCII)));
+    ClientSession session = new ClientSession(client, access(known.getLast()));
     try {
       problem = makeOrCheckRoot(session);
       if (problem.isEmpty()) {
@@ -164,35 +172,35 @@ public final class ExistingEnsemble implements Ensemble {
     }
     for (String path : List.of(root(), layout.values(), layout.chunks(), layout.term())) {
       if (!isOurs(session.client(), path)) {
-        return "will not use %s in ZooKeeper, which others made or can touch; have %s deleted if it is not this cluster's"
+        return "will not use %s in ZooKeeper, which others made or can touch, or whose password has changed; give it the newest secret.pem, or have %s deleted if it is not this cluster's"
             .formatted(path, root());
       }
     }
-    if (!session.client().getACL(root(), new Stat()).stream()
-        .map(ACL::getId)
-        .allMatch(this::isOwnDigest)) {
-      restrict(session.client(), root());
+    if (!session.access().containsAll(session.client().getACL(root(), new Stat()))) {
+      // The root comes last, so that the next session goes on if this one is cut short.
+      restrictBelow(session, root());
+      session.client().setACL(root(), session.access(), -1);
     }
     return "";
   }
 
   /** Only the password, by whichever digest the server uses. The client takes no immutable list. */
-  private List<ACL> access() {
+  private static List<ACL> access(String password) {
     return DIGESTS.stream()
-        .map(algorithm -> new ACL(ZooDefs.Perms.ALL, new Id("digest", digestBy(algorithm))))
+        .map(algorithm -> new ACL(ZooDefs.Perms.ALL, new Id("digest", digest(password, algorithm))))
         .collect(Collectors.toCollection(ArrayList::new));
   }
 
-  /** Children first, so that the next session goes on if this one is cut short. */
-  private void restrict(ZooKeeper client, String path)
+  /** A parent comes before its children, so that nobody who is shut out can add one meanwhile. */
+  private static void restrictBelow(ClientSession session, String parent)
       throws KeeperException, InterruptedException {
-    try {
-      for (String child : client.getChildren(path, false)) {
-        restrict(client, path + "/" + child);
+    for (String child : session.children(parent)) {
+      try {
+        session.client().setACL(parent + "/" + child, session.access(), -1);
+        restrictBelow(session, parent + "/" + child);
+      } catch (KeeperException.NoNodeException _) {
+        // The leader has deleted it meanwhile.
       }
-      client.setACL(path, access(), -1);
-    } catch (KeeperException.NoNodeException _) {
-      // The leader has deleted it meanwhile.
     }
   }
 
@@ -209,13 +217,14 @@ public final class ExistingEnsemble implements Ensemble {
   }
 
   private boolean isOwnDigest(Id id) {
-    return id.getScheme().equals("digest")
-        && DIGESTS.stream().anyMatch(algorithm -> id.getId().equals(digestBy(algorithm)));
+    return passwords.stream()
+        .flatMap(password -> access(password).stream())
+        .anyMatch(own -> own.getId().equals(id));
   }
 
-  private String digestBy(String algorithm) {
+  private static String digest(String password, String algorithm) {
     try {
-      byte[] digest = MessageDigest.getInstance(algorithm).digest(password);
+      byte[] digest = MessageDigest.getInstance(algorithm).digest(password.getBytes(US_ASCII));
       return "tessera:" + Base64.getEncoder().encodeToString(digest);
     } catch (NoSuchAlgorithmException e) {
       throw new IllegalStateException("every JDK has " + algorithm, e);
@@ -227,6 +236,29 @@ public final class ExistingEnsemble implements Ensemble {
     return problem;
   }
 
+  private List<String> readPasswords() throws IOException {
+    return credentials.secrets().stream().map(secret -> "tessera:" + Bytes.sha256(secret)).toList();
+  }
+
+  /** A session with a new password shuts out all earlier ones, which are then opened again. */
+  private void followSecret() {
+    List<String> applied = passwords;
+    while (true) {
+      LockSupport.parkNanos(SECRET_POLL.toNanos());
+      try {
+        List<String> found = readPasswords();
+        if (found.size() > applied.size() && found.containsAll(passwords)) {
+          passwords = found;
+          connect().close();
+          applied = found;
+          LOG.info("the password for {} has changed", cluster.zooKeeper());
+        }
+      } catch (IOException | BadInputException e) {
+        LOG.debug("the password stays for now: {}", e.toString());
+      }
+    }
+  }
+
   private void contend() {
     String reported = "";
     try {
@@ -234,7 +266,7 @@ public final class ExistingEnsemble implements Ensemble {
         try (ClientSession session = open(ELECTION_TIMEOUT_MILLIS)) {
           long answeredNanos = System.nanoTime();
           while (session.client().getState().isAlive() && !steppingDown) {
-            observe(session.client());
+            observe(session);
             if (role != Role.UNKNOWN) {
               answeredNanos = System.nanoTime();
             } else if (System.nanoTime() - answeredNanos > LONGEST_SILENCE.toNanos()) {
@@ -270,14 +302,15 @@ public final class ExistingEnsemble implements Ensemble {
     return credentials.revoked().contains(credentials.identity().serial());
   }
 
-  private void observe(ZooKeeper client) throws InterruptedException {
+  private void observe(ClientSession session) throws InterruptedException, IOException {
+    ZooKeeper client = session.client();
     String path = new ZnodeLayout(root()).seat();
     try {
-      Stat holder = client.exists(path, false);
+      Stat holder = statOf(client, path);
       boolean abstains = abstaining || isRevoked();
       boolean takes = holder == null && !abstains;
       if (takes) {
-        client.create(path, new byte[0], access(), CreateMode.EPHEMERAL);
+        client.create(path, new byte[0], session.access(), CreateMode.EPHEMERAL);
       }
       boolean mine =
           takes || (holder != null && holder.getEphemeralOwner() == client.getSessionId());
@@ -285,9 +318,23 @@ public final class ExistingEnsemble implements Ensemble {
         steppingDown = true;
       }
       role = mine ? Role.LEADER : Role.FOLLOWER;
+    } catch (KeeperException.NoAuthException e) {
+      throw new IOException("its password has changed", e);
     } catch (KeeperException e) {
       LOG.debug("cannot tell who leads: {}", e.toString());
       role = Role.UNKNOWN;
+    }
+  }
+
+  /** Reads the node, because older servers answer {@code exists} whatever the password. */
+  private static @Nullable Stat statOf(ZooKeeper client, String path)
+      throws KeeperException, InterruptedException {
+    try {
+      Stat stat = new Stat();
+      client.getData(path, false, stat);
+      return stat;
+    } catch (KeeperException.NoNodeException _) {
+      return null;
     }
   }
 }

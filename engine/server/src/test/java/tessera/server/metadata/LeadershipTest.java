@@ -46,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tessera.core.spi.MetadataStore;
 import tessera.net.LoopScheduler;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.protocol.Role;
 
 /** Terms on a ZooKeeper that stands in for the user's own. */
 @Timeout(120)
@@ -295,6 +296,44 @@ class LeadershipTest {
     await()
         .until(
             () -> other.role() == Ensemble.Role.LEADER && revoked.role() == Ensemble.Role.FOLLOWER);
+  }
+
+  @Test
+  void newSecretShutsOutTheOldPasswordAndControllersGoOnOnceTheyHaveIt() throws Exception {
+    ClusterDirectory cluster = ClusterDirectory.createLocal(directory.resolve("two"), 2, servers);
+    Path machine = directory.resolve("machine");
+    cluster.grant("machine", Role.NODE, Duration.ofDays(1), machine);
+    Ensemble behind = ensembleOf(ClusterDirectory.open(machine));
+    BlockingQueue<MetadataStore> termsOfBehind = lead(behind);
+    write(termsOfBehind.take(), Map.of("kept", new byte[200_000]), Set.of());
+    Ensemble ahead = ensembleOf(cluster);
+    BlockingQueue<MetadataStore> termsOfAhead = lead(ahead);
+
+    try (Session revoked = behind.connect()) {
+      cluster.addSecret();
+
+      await().atMost(Duration.ofMinutes(1)).until(() -> !termsOfAhead.isEmpty());
+      write(termsOfAhead.take(), Map.of("later", new byte[1]), Set.of());
+      for (String path : subtree(server.getZKDatabase().getDataTree(), ahead.root())) {
+        assertThatThrownBy(() -> revoked.read(path), path)
+            .isInstanceOf(KeeperException.NoAuthException.class);
+      }
+    }
+    await().until(() -> behind.problem().contains("secret.pem"));
+
+    cluster.grant("machine", Role.NODE, Duration.ofDays(1), machine);
+    ahead.setAbstaining(true);
+    assertThat(termsOfBehind.take().initial()).containsKey("kept");
+  }
+
+  @Test
+  void onlyControllerLeadsAgainUnderANewSecret() throws Exception {
+    BlockingQueue<MetadataStore> terms = lead(ensemble);
+    write(terms.take(), Map.of("kept", new byte[1]), Set.of());
+
+    ClusterDirectory.open(directory.resolve("one")).addSecret();
+
+    assertThat(terms.take().initial()).containsOnlyKeys("kept");
   }
 
   @Test
