@@ -1,13 +1,16 @@
-# Row numbers without a header were read as sources
+# Row numbers without a header were read as sources, or as a dimension
 
-Date: 2027-01-09. Status: partly fixed.
+Date: 2027-01-09. Status: fixed.
 
-**Found** by reading the parsers. `row,source,target` passed for `source,target,weight`.
+**Found** by reading the parsers. `row,source,target` passed for `source,target,weight`, and `row,x,y` for a vector of three dimensions.
 
-**Cause.** Both are three integers.
+**Cause.** Both readings are well-formed.
 
-**Fix.** `RowNumbers` asks for `--columns` if 20 or more first lines count up from 0 or 1 and the third column looks like ids. Counting up alone would refuse weighted chains, rings and trees.
+**Fix.** `RowNumbers` asks for `--columns` if the first lines count up from 0 or 1 and the rest speaks for row numbers. Counting up alone would refuse weighted chains, rings and trees.
+From 20 lines on, it is enough that the third column looks like ids. In fewer, the last two columns must make a graph without loops or repeats, and share their values or both lie far above the first.
+Vectors are refused from 20 lines on, or sooner if all the other numbers have fractions. Row numbers before two URLs were always a bad record, since a URL is no weight.
 
-**Test.** `AmbiguousTextTest.rowNumbersBeforeTwoIdsAreNotTakenForSources`, seen to fail without the fix.
+**Test.** `AmbiguousTextTest`: `rowNumbersBeforeTwoIdsAreNotTakenForSources`, `rowNumbersOfAShortFileAreNotTakenForSources` and `rowNumbersAreNoDimensionOfVectors`, seen to fail without the fix.
 
-**Cost.** A graph with one link a page, in order, and integer weights as large as its ids, needs `--columns 0,1,2`. Open: shorter files (`rowNumbersOfAShortFileAreNotTakenForSources`), and vectors.
+**Cost.** A graph with one link a page, in order, and integer weights that look like its ids, needs `--columns 0,1,2`. So do vectors whose first dimension counts up.
+No rule can tell all: `0 1 2` and `1 2 3` are both a weighted path and a numbered one, and are read as the first.

@@ -3,15 +3,14 @@ package tessera.jobs;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import java.util.Map;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.pagerank.PageRank;
 import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
@@ -102,21 +101,83 @@ class AmbiguousTextTest {
     assertThat(rank("ring --input tree --input nearest --weighted").byKey()).hasSize(40);
   }
 
-  @Test
-  @Tag("known-bug")
-  void rowNumbersOfAShortFileAreNotTakenForSources() {
-    tester.file("links.csv", "0,5,7\n1,7,5\n");
-    Map<String, String> ranks = rank("links.csv").byKey();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0,5,7~1,7,5",
+        "0,1,2~1,2,3~2,3,1",
+        "0,0,1~1,1,2~2,2,0",
+        "0,0,1~1,0,2~2,1,2~3,2,0",
+        "1,10,20~2,10,30~3,20,30~4,30,40"
+      })
+  void rowNumbersOfAShortFileAreNotTakenForSources(String text) {
+    tester.file("links.csv", text.replace('~', '\n'));
 
-    assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("5", "7"));
+    assertThatThrownBy(() -> rank("links.csv")).hasMessageContaining("counts the rows");
+    assertThat(rank("links.csv --columns 1,2").byKey().keySet())
+        .hasSameElementsAs(List.of(text.substring(2).split(",|~.,")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0 5 7",
+        "0 1 2~1 2 3",
+        "0 1 1~1 2 1",
+        "0 1 1~1 2 2~2 3 3",
+        "0 1 4~1 2 1~2 3 2~3 4 5",
+        "1 2 3~2 3 1~3 1 2",
+        "1 0 2~2 0 1~3 1 1~4 1 2~5 2 1",
+        "0 100 5~1 101 3"
+      })
+  void shortWeightedGraphsWithOneLinkForEachPageAreRead(String text) {
+    tester.file("links", text.replace('~', '\n'));
+
+    assertThat(rank("links --weighted").byKey())
+        .isEqualTo(rank("links --weighted --columns 0,1,2").byKey());
   }
 
   @Test
-  @Tag("known-bug")
+  void rowNumbersBeforeTwoUrlsAreNotTakenForSources() {
+    tester.file("links.csv", "0,http://a/,http://b/\n");
+
+    assertThatThrownBy(() -> rank("links.csv --ids text")).hasMessageContaining("--columns");
+  }
+
+  @Test
+  void rowNumbersAreNoDimensionOfVectors() {
+    tester.file("points.csv", lines(4, row -> row + ",0.5,2.5"));
+    String options = "--k 1 --input points.csv";
+
+    assertThatThrownBy(() -> tester.run(KMeans::new, options.split(" ")))
+        .hasMessageContainingAll("counts the rows", "--columns 0,1..2", "--columns 0..2");
+    for (String columns : List.of("0,1..2", "0..2")) {
+      assertThat(tester.run(KMeans::new, (options + " --columns " + columns).split(" ")).lines())
+          .isNotEmpty();
+    }
+  }
+
+  @Test
   void numbersMayHaveASpaceBetweenThemAfterLinesWithTabsAlone() {
     tester.file("links", "1\t2\t5\t6\n".repeat(70) + "3 4\t5\t6\n");
 
-    assertThatThrownBy(() -> rank("links --columns 0,1")).hasMessageContaining("links:71");
+    assertThat(rank("links --columns 0,1").byKey()).containsOnlyKeys("1", "2", "3", "4");
+  }
+
+  @Test
+  void urlsMayHaveASpaceBetweenThemAfterLinesWithTabsAlone() {
+    tester.file("links", "a://1\ta://2\t5\n".repeat(70) + "a://3 a://4\t5\n");
+
+    assertThat(rank("links --ids text --columns 0,1").byKey())
+        .containsOnlyKeys("a://1", "a://2", "a://3", "a://4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Apollo 13\t3\t4", "\t3\t4\t5 6", "7 8\t3\t4\t"})
+  void laterSpaceWithinAFieldShiftsNoColumn(String line) {
+    tester.file("links", "x\t1\t2\t6\n".repeat(70) + line);
+
+    assertThat(rank("links --columns 1,2").byKey()).containsOnlyKeys("1", "2", "3", "4");
   }
 
   @Test
@@ -128,11 +189,10 @@ class AmbiguousTextTest {
   }
 
   @Test
-  @Tag("known-bug")
   void partOfTsvOutputKeepsTheSpacesAroundAnId() {
     tester.file("out/part-00000.tsv", "a \tb\na\tb\n");
     JobResult result = rank("out --ids text --output-format tsv");
 
-    assertThrows(AssertionError.class, () -> assertThat(result.lines()).hasSize(3));
+    assertThat(result.lines()).hasSize(3);
   }
 }

@@ -327,6 +327,47 @@ class ParquetInputTest {
     assertThat(Read.lines(Storage.files(), file.toString(), 20, Columns.WEIGHTED_LINKS)).hasSize(1);
   }
 
+  /** A frame of one row, which has 50 in each column, and whose index "id" counts from 0. */
+  private String numberedFrame(String... columns) throws IOException {
+    Path file = directory.resolve(String.join("-", columns) + ".parquet");
+    MessageType schema =
+        MessageTypeParser.parseMessageType(
+            "message m { required int64 %s; }"
+                .formatted(String.join("; required int64 ", columns)));
+    String pandas =
+        """
+        {"index_columns": [{"kind": "range", "name": "id", "start": 0, "stop": 1, "step": 1}]}""";
+    try (var writer = writerOf(file, schema).withExtraMetaData(Map.of("pandas", pandas)).build()) {
+      SimpleGroup row = new SimpleGroup(schema);
+      List.of(columns).forEach(column -> row.add(column, 50L));
+      writer.write(row);
+    }
+    return file.toString();
+  }
+
+  private List<String> listed(Columns kind, String... columns) throws IOException {
+    return Read.lines(Storage.files(), numberedFrame(columns), 1 << 20, kind).stream()
+        .map(line -> line.split(" ", 2)[0])
+        .toList();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"VERTICES", "IDS", "WEIGHTED_IDS"})
+  void rowNumbersNamedIdDisplaceNoColumnOfIds(Columns kind) throws IOException {
+    assertThat(listed(kind, "page")).containsExactly("50");
+    assertThat(listed(kind, "node_id", "weight")).containsExactly("50");
+    assertThat(listed(kind, "weight")).containsExactly("0");
+    assertThatThrownBy(() -> listed(kind, "product")).hasMessageContaining("counts the rows");
+  }
+
+  @Test
+  void rowNumbersNamedIdAreTheIdsOfValuesThatHaveNoOthers() throws IOException {
+    assertThat(listed(Columns.VALUES, "page", "value")).containsExactly("50");
+    assertThat(listed(Columns.VALUES, "page", "rank")).containsExactly("50");
+    assertThat(listed(Columns.VALUES, "value")).containsExactly("0");
+    assertThat(listed(Columns.VALUES, "rank")).containsExactly("0");
+  }
+
   @Test
   void lz4PagesMayLackHadoopsFraming() throws IOException {
     Path file = directory.resolve("early-arrow.parquet");

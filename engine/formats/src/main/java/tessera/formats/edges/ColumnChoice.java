@@ -173,7 +173,10 @@ record ColumnChoice(
       boolean weight = kind.areEdges() && !filtered().contains(2);
       return weight ? List.of(0, 1, 2) : kind.areIds() ? List.of(0) : List.of(0, 1);
     }
-    if (kind == Columns.WEIGHTED_IDS) {
+    Optional<List<Integer>> stored = kind.areEdges() ? Optional.empty() : besideRowNumbers();
+    if (stored.isPresent()) {
+      return stored.get();
+    } else if (kind == Columns.WEIGHTED_IDS) {
       return idAndWeight();
     } else if (!kind.areEdges()) {
       List<String> names = kind.areIds() ? List.of("id") : List.of("id", "value");
@@ -182,6 +185,9 @@ record ColumnChoice(
       if (names.stream()
           .allMatch(name -> fits ? schema.stores(name) : schema.find(name).isPresent())) {
         return schema.resolve(names);
+      } else if (fits && names.size() == 2 && namesIds(1) && !namesIds(0) && !rules.isEarlier()) {
+        // pandas writes an index after the columns.
+        return List.of(1, 0);
       } else if (fits) {
         return IntStream.range(0, names.size()).boxed().toList();
       }
@@ -192,6 +198,48 @@ record ColumnChoice(
       weight(columns).ifPresent(columns::add);
     }
     return columns;
+  }
+
+  /**
+   * The columns of a list whose row numbers are named {@code id}, if another column holds its ids.
+   * Throws if one may.
+   */
+  private Optional<List<Integer>> besideRowNumbers() {
+    OptionalInt id = schema.find("id");
+    if (id.isEmpty() || schema.field(id.getAsInt()).origin() != Schema.Origin.ROW_NUMBER) {
+      return Optional.empty();
+    }
+    List<Integer> others = new ArrayList<>(IntStream.range(0, id.getAsInt()).boxed().toList());
+    List<Integer> rivals = others.stream().filter(this::mayHoldIds).toList();
+    List<Integer> named =
+        rivals.stream().filter(each -> EdgeColumnNames.namesVertices(schema.nameOf(each))).toList();
+    int needed = kind == Columns.VALUES ? 2 : 1;
+    if (rivals.isEmpty() || (named.isEmpty() && !textIds && others.size() != needed)) {
+      return Optional.empty();
+    }
+    others.removeAll(named);
+    boolean hasNumber =
+        others.size() == 1
+            && (kind == Columns.VALUES
+                || EdgeColumnNames.isWeight(schema.nameOf(others.getFirst())));
+    if (named.size() == 1 && (hasNumber || (others.isEmpty() && needed == 1))) {
+      return Optional.of(
+          hasNumber && !kind.areIds() ? List.of(named.getFirst(), others.getFirst()) : named);
+    }
+    throw refusal(
+        "its index \"id\" counts the rows, and \"%s\" may hold the ids; write the frame with the ids in a column named id"
+            .formatted(schema.nameOf((named.isEmpty() ? rivals : named).getFirst())));
+  }
+
+  private boolean namesIds(int column) {
+    String name = schema.nameOf(column);
+    return name.equalsIgnoreCase("id") || EdgeColumnNames.namesVertices(name);
+  }
+
+  private boolean mayHoldIds(int column) {
+    ValueType type = schema.typeOf(column);
+    return (type.isInteger() || (textIds && type == ValueType.TEXT))
+        && !EdgeColumnNames.isWeight(schema.nameOf(column));
   }
 
   /** No option names a list's columns, so any that might be its weights or its sets is refused. */

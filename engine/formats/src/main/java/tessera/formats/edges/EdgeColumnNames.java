@@ -67,6 +67,11 @@ final class EdgeColumnNames {
     return WEIGHT.matcher(name).matches();
   }
 
+  /** Whether it is a name such as {@code page} or {@code node_id}. */
+  static boolean namesVertices(String name) {
+    return name.matches("(?i)(node|vertex|page|url|uri)s?.?(id|url)?|(host|domain)s?");
+  }
+
   static boolean isRowNumber(String name) {
     return Schema.ROW_COUNTER.matcher(name).matches();
   }

@@ -59,10 +59,7 @@ final class ParquetColumns {
                     !range.countsRows()
                         || split.settings().columns().stream()
                             .anyMatch(range.name()::equalsIgnoreCase));
-    index.ifPresent(
-        range ->
-            top.add(
-                new Column(new Schema.Field(range.name(), ValueType.INT64, ""), List.of(), 0, -1)));
+    index.ifPresent(range -> top.add(new Column(range.field(), List.of(), 0, -1)));
     split
         .part()
         .ifPresentOrElse(

@@ -48,7 +48,13 @@ record RangeIndex(String name, long start, long stop, long step) {
 
   /** Whether it only numbers the rows, and so is a column only if it is asked for. */
   boolean countsRows() {
-    return step == 1 && (start == 0 || start == 1) && ROW_NUMBERS.matcher(name).matches();
+    return field().origin() == Schema.Origin.ROW_NUMBER && ROW_NUMBERS.matcher(name).matches();
+  }
+
+  Schema.Field field() {
+    boolean counts = step == 1 && (start == 0 || start == 1);
+    return new Schema.Field(
+        name, ValueType.INT64, "", counts ? Schema.Origin.ROW_NUMBER : Schema.Origin.FILE);
   }
 
   void fill(RecordBatch batch, RecordBatch.Column into, int record) {

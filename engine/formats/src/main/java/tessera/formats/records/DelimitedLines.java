@@ -1,5 +1,6 @@
 package tessera.formats.records;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import tessera.formats.records.RecordSink.Separators;
 
@@ -11,6 +12,7 @@ final class DelimitedLines implements LineParser {
   private final Selection selection;
   private final int[] columns;
   private final Separators separators;
+  private final int guessedWidth;
   private final int comment;
   private final boolean readsNullMarker;
   private final boolean trim;
@@ -18,14 +20,24 @@ final class DelimitedLines implements LineParser {
   private final BadRecordLog log;
   private final RecordBatch batch;
   private final FieldRanges fields = new FieldRanges();
+  private final FieldRanges words = new FieldRanges();
 
+  /**
+   * @param guessedWidth how many fields the first lines have, if only those spoke for tabs; or 0
+   */
   DelimitedLines(
-      Selection selection, Separators separators, int comment, RecordSink sink, BadRecordLog log) {
-    this.comment = comment;
+      Selection selection,
+      Separators separators,
+      int guessedWidth,
+      TextDialect dialect,
+      RecordSink sink,
+      BadRecordLog log) {
+    this.guessedWidth = guessedWidth;
+    comment = dialect.comment();
     readsNullMarker = sink.readsNullMarker();
     this.selection = selection;
     this.separators = separators;
-    trim = !sink.keepsSpaces();
+    trim = dialect.padded() && !sink.keepsSpaces();
     this.log = log;
     this.sink = sink;
     columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
@@ -82,11 +94,20 @@ final class DelimitedLines implements LineParser {
       boolean enough = fields.count > 1 && selection.accepts(fields.count) && !isBlank(text, start);
       return enough ? next : fields.splitAtBlanks(text, start);
     }
-    if (isBlank(text, start) || (fields.count == 1 && separators == Separators.TABS_IF_ANY)) {
+    if (isBlank(text, start)
+        || (fields.count == 1 && separators == Separators.TABS_IF_ANY)
+        || (fields.count < guessedWidth && hasSpacesForTabs(text, start))) {
       return fields.splitAtBlanks(text, start);
     }
     fields.dropEmptyBeyond(selection.mostFields());
     return next;
+  }
+
+  private boolean hasSpacesForTabs(byte[] text, int start) {
+    int next = words.splitAtBlanks(text, start);
+    return words.count == guessedWidth
+        && TabsOrBlanks.hasSpacesForTabs(
+            new String(text, start, next - start, StandardCharsets.ISO_8859_1));
   }
 
   private static boolean isBlank(byte[] text, int start) {

@@ -88,6 +88,11 @@ public interface RecordSink {
     return false;
   }
 
+  /** The same for a line that is read as one vector. */
+  default boolean takesAllFieldsAsVector() {
+    return false;
+  }
+
   /** Whether any line may start with a byte-order mark, as when files were joined. */
   default boolean skipsInnerByteOrderMarks() {
     return false;

@@ -31,6 +31,8 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
   /** Where a column's values come from. */
   public enum Origin {
     FILE,
+    /** An index of pandas that counts the rows from 0 or 1, and has a name. */
+    ROW_NUMBER,
     /** A directory above the file, named {@code column=value}. */
     DIRECTORY,
     /** The log of the file's table, which gives all its rows one value or null. */
@@ -92,8 +94,7 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
   /** Whether the file itself has such a column. */
   public boolean stores(String name) {
     return find(name).stream()
-        .anyMatch(
-            column -> field(column).origin == Origin.FILE || field(column).origin == Origin.TABLE);
+        .anyMatch(column -> field(column).origin != Origin.DIRECTORY && !isAbsent(column));
   }
 
   public boolean isAbsent(int column) {

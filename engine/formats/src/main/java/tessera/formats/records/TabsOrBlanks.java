@@ -12,6 +12,8 @@ import tessera.api.BadInputException;
  */
 final class TabsOrBlanks {
   private static final Pattern WORD_AND_NUMBERS = Pattern.compile("\\S+ [-+.0-9eE ]+");
+  private static final Pattern NUMBER_OR_URL =
+      Pattern.compile("[-+]?[.0-9]+([eE][-+]?[0-9]+)?|\\w+://\\S*");
 
   /** Its fields between tabs, and between any blanks. */
   private record Line(List<String> fields, List<String> words) {
@@ -82,6 +84,22 @@ final class TabsOrBlanks {
     throw new BadInputException(
         location
             + ": its columns depend on what separates them; add --separator tab if only single tabs do, or --separator space if any blanks do");
+  }
+
+  static int width(List<String> sample) {
+    return sample.stream().mapToInt(text -> new Line(text).fields.size()).max().orElse(0);
+  }
+
+  /** Whether the spaces of a line that has too few tabs all lie between numbers or URLs. */
+  static boolean hasSpacesForTabs(String text) {
+    return new Line(text)
+        .fields.stream()
+            .allMatch(
+                field ->
+                    field.contains(" ")
+                        ? Stream.of(field.split(" +", -1))
+                            .allMatch(NUMBER_OR_URL.asMatchPredicate())
+                        : !field.isEmpty());
   }
 
   private static boolean isEven(List<Line> lines, Function<Line, List<String>> parts) {

@@ -19,7 +19,7 @@ import tessera.formats.records.RecordSink.TextLayout;
  * @param separator between fields. In {@link InputKind#TEXT} a space stands for any blanks
  * @param comment starts a comment, or is {@link #NO_COMMENT}
  * @param quotes whether a field of CSV may be in quotes
- * @param padded whether spaces around a field of CSV are no part of it
+ * @param padded whether spaces around a field are no part of it
  */
 record TextDialect(InputKind kind, char separator, int comment, boolean quotes, boolean padded) {
   /** No byte equals it. */
@@ -47,7 +47,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
           "\\d\\d?[-/.]\\d\\d?[-/.]\\d{1,4} \\d\\d?:\\d\\d[:.\\d]*( ([-+]\\d\\d:?[034][05]|UTC|GMT|[AP]M)\\b)?");
   private static final Pattern TWO_URLS = Pattern.compile(" *\\w+://\\S* +\\w+://");
 
-  /** What jobs write, here and in Hadoop and Spark, has no comments. */
+  /** What jobs write, here and in Hadoop and Spark, has no comments and no padding. */
   private static final Pattern TSV_PART =
       Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}\\.tsv(\\.[a-z0-9]+)?");
 
@@ -65,19 +65,19 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     char usual = format.csv() ? ',' : format.namedTsv() || sink.hasProse() ? '\t' : ' ';
     if (input.rules.isEarlier()) {
       return new TextDialect(
-          format.csv() ? InputKind.CSV : InputKind.TEXT, usual, comment, true, false);
+          format.csv() ? InputKind.CSV : InputKind.TEXT, usual, comment, true, !format.csv());
     }
 
     String head = input.head(format.compression());
     String given = settings.syntax().separator();
+    boolean isPart = !sink.hasNumericIds() && TSV_PART.matcher(input.split.location()).matches();
     boolean isOutput =
-        givenComment.isEmpty()
-            && !sink.hasNumericIds()
+        isPart
+            && givenComment.isEmpty()
             && settings.header() == FileInput.Header.ABSENT
-            && !head.startsWith("# ")
-            && TSV_PART.matcher(input.split.location()).matches();
+            && !head.startsWith("# ");
     if (head.regionMatches(true, 0, MatrixMarket.BANNER, 0, MatrixMarket.BANNER.length())) {
-      return new TextDialect(InputKind.MATRIX_MARKET, ' ', '%', false, false);
+      return new TextDialect(InputKind.MATRIX_MARKET, ' ', '%', false, true);
     } else if (NAMED_JSON.matcher(input.split.location()).matches()
         || JSON_OBJECT.matcher(head).lookingAt()) {
       return new TextDialect(InputKind.JSON, ' ', NO_COMMENT, false, false);
@@ -95,10 +95,12 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
       }
       return new TextDialect(InputKind.TEXT, separator, comment, false, false);
     }
-    if (sink.takesFirstFieldsAsEdge()
-        && settings.header() == FileInput.Header.ABSENT
-        && settings.syntax().headerLine().isEmpty()) {
-      RowNumbers.refuseBeforeIds(input.split.location(), lines, separator);
+    if (!hasHeader(settings) && settings.syntax().headerLine().isEmpty()) {
+      if (sink.takesFirstFieldsAsEdge() && settings.header() == FileInput.Header.ABSENT) {
+        RowNumbers.refuseBeforeIds(input.split.location(), lines, separator);
+      } else if (sink.takesAllFieldsAsVector()) {
+        RowNumbers.refuseBeforeVector(input.split.location(), lines, separator);
+      }
     }
     boolean blank = separator == ' ' || separator == '\t';
     boolean quoted = !sink.keepsSpaces() && isQuoted(lines, settings);
@@ -116,7 +118,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
           separator,
           comment == NO_COMMENT && !isOutput ? '#' : comment,
           false,
-          false);
+          !isPart);
     } else if (blank && given.isEmpty()) {
       separator =
           format.namedTsv() || (!lines.isEmpty() && lines.getFirst().contains("\t")) ? '\t' : ' ';

@@ -125,11 +125,10 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
         header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT, "")).toList();
     Schema.Format format = dialect.isCsv() ? Schema.Format.CSV : Schema.Format.TEXT;
     Selection selection = sink.select(new Schema(split.location(), format, fields, List.of()));
-    boolean tabs =
-        header.tabSeparated()
-            || dialect.isTsv()
-            || sink.expectsTabs()
-            || (fields.isEmpty() && linesShowTabs(input, dialect, selection, sink));
+    boolean declaresTabs = header.tabSeparated() || dialect.isTsv() || sink.expectsTabs();
+    int guessedWidth =
+        declaresTabs || !fields.isEmpty() ? 0 : widthBetweenTabs(input, dialect, selection, sink);
+    boolean tabs = declaresTabs || guessedWidth > 0;
     if (dialect.isCsv()) {
       new CsvReader(window, dialect, split).read(split.start(), end, selection, sink, log);
     } else if (sink.textLayout() == TextLayout.LINES) {
@@ -146,25 +145,28 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
               .orElseGet(
                   () ->
                       sink.inFrontOf(
-                          new DelimitedLines(selection, separators, dialect.comment(), sink, log),
+                          new DelimitedLines(
+                              selection, separators, guessedWidth, dialect, sink, log),
                           separators,
                           dialect.comment()));
       window.parseLines(end, parser, log);
     }
   }
 
-  private boolean linesShowTabs(
+  /** The most fields of the first lines, if those show that only tabs split them; otherwise 0. */
+  private int widthBetweenTabs(
       OpenSplit input, TextDialect dialect, Selection selection, RecordSink sink)
       throws IOException {
-    return dialect.kind() == InputKind.TEXT
-        && sink.skipsColumns()
-        && !input.rules.isEarlier()
-        && input.split.settings().syntax().separator().isEmpty()
-        && TabsOrBlanks.areTabs(
-            input.split.location(),
-            TextDialect.firstLines(input.head(compression), dialect.comment()),
-            selection,
-            sink.hasNumericIds());
+    if (dialect.kind() != InputKind.TEXT
+        || !sink.skipsColumns()
+        || input.rules.isEarlier()
+        || !input.split.settings().syntax().separator().isEmpty()) {
+      return 0;
+    }
+    List<String> lines = TextDialect.firstLines(input.head(compression), dialect.comment());
+    return TabsOrBlanks.areTabs(input.split.location(), lines, selection, sink.hasNumericIds())
+        ? TabsOrBlanks.width(lines)
+        : 0;
   }
 
   /** Release 0.1.0 honoured tabs among words only where there were unread columns. */

@@ -90,6 +90,7 @@ final class RecordVectors implements RecordSink {
       throws IOException {
     Split split = new PointFile(file, PointFile.Encoding.RECORDS, 0, 0, List.of()).splitIn(input);
     Probe probe = new Probe();
+    probe.takesAllFields = input.columns().isEmpty();
     // The first look tells how many fields a line has, and the second what they hold.
     files.sample(List.of(split), probe);
     if (probe.schema != null && !probe.schema.isTyped() && probe.width > 1) {
@@ -114,6 +115,12 @@ final class RecordVectors implements RecordSink {
     @Nullable Schema schema;
     int width = 1;
     List<String> fields = List.of();
+    boolean takesAllFields;
+
+    @Override
+    public boolean takesAllFieldsAsVector() {
+      return takesAllFields;
+    }
 
     @Override
     public boolean needsSeveralFields() {
