@@ -50,8 +50,8 @@
     <build.folder>target</build.folder>
     <!-- The export lets simulated tasks be continuations. Without it they are threads, and slower. -->
     <test.jvm.options>-Dslf4j.internal.verbosity=ERROR --enable-native-access=ALL-UNNAMED --add-modules=jdk.incubator.vector --add-exports=java.base/jdk.internal.vm=ALL-UNNAMED</test.jvm.options>
-    <!-- How many test classes with real processes run at once. "./tessera test" fits it to the machine. -->
-    <it.forks>1</it.forks>
+    <!-- How many test classes of a module run at once. "./tessera test" fits it to the machine. -->
+    <test.forks>1</test.forks>
     <!-- All of a user's tests take their ports in turn through this file. See FreePorts. -->
     <port.counter>${java.io.tmpdir}/tessera-next-port-${user.name}</port.counter>
     <coverage.agent/>
@@ -215,6 +215,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
+            <forkCount>${test.forks}</forkCount>
             <argLine>${test.jvm.options} -XX:+UseParallelGC @{coverage.agent}</argLine>
             <environmentVariables>
               <TESSERA_PORT_COUNTER>${port.counter}</TESSERA_PORT_COUNTER>
@@ -225,7 +226,7 @@
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <forkCount>${it.forks}</forkCount>
+            <forkCount>${test.forks}</forkCount>
             <environmentVariables>
               <TESSERA_PORT_COUNTER>${port.counter}</TESSERA_PORT_COUNTER>
             </environmentVariables>
