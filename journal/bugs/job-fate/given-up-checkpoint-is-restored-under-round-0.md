@@ -10,4 +10,7 @@ An independent check of 356f5e24 found it. Three of four workers paused for 15 s
 
 **Test.** `GivenUpCheckpointTest.jobStartsAgainOnEmptyTablesWheneverTheStoreReturns`; without the fix it failed when the store returned at once. `PlantedBugsTest` lets an epoch begin during the erasure, and `EpochsStartFromOneRecord` catches that in the 24th seed.
 
+On real processes of 25a9d41d the files returned at six moments: 0 and 11 s after the first fault, and 0, 0.3, 2 and 8 s after `checkpoint_lost`.
+The ledger, `wordcount` and PageRank with seeds lost their store (`store-outage-doubles-word-counts`, with `JOB` and `RETURN`), and PageRank with seeds also three paused workers. All 24 results were right.
+
 **Cost.** The recovery waits for one write to the metadata store.
