@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -96,6 +97,20 @@ class SavedStateIT {
 
   static Stream<String> archivesWithAStore() throws IOException {
     return archives().stream().filter(name -> !name.startsWith("0.1.0"));
+  }
+
+  @Test
+  void everyReleaseInTheChangelogHasAnArchive() throws IOException {
+    List<String> releases =
+        Files.readAllLines(Path.of("../CHANGELOG.md")).stream()
+            .filter(line -> line.matches("## [0-9.]+"))
+            .map(line -> line.substring("## ".length()))
+            .toList();
+
+    assertThat(archives())
+        .as("run cli/src/test/saved-state/regenerate")
+        .map(name -> name.substring(0, name.indexOf('-')))
+        .hasSameElementsAs(releases);
   }
 
   @ParameterizedTest(name = "{0}")

@@ -8,15 +8,19 @@ import java.math.MathContext;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import tessera.protocol.Event;
 import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;
+import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.World;
 
 /** The SIMD arithmetic against plain loops. The build runs it at several register widths. */
 @Tag("simd")
@@ -87,6 +91,38 @@ class ArithmeticTest {
           .allSatisfy(
               (number, cluster) ->
                   assertThat(cluster).isEqualTo("" + clusters[Integer.parseInt(number)]));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void theCostOfEachRoundIsTheExactSumOfTheDistances(Data data) {
+    for (int[] shape : Arrays.copyOf(DIMENSIONS_AND_CLUSTERS, 6)) {
+      float[][] points = data.points(COUNT, shape[0], shape[1]);
+      Centroids centroids = Data.firstOf(points, shape[1]);
+      Map<String, byte[]> files =
+          Map.of(
+              World.SHARED + "/in.fvecs", Data.firstOf(points, COUNT).toFvecs(0, COUNT),
+              World.SHARED + "/start.fvecs", centroids.toFvecs(0, shape[1]));
+      List<String> options =
+          List.of("--input", "in.fvecs", "--centroids", "start.fvecs", "--iterations", "12");
+      List<Event> rounds =
+          new SingleJobRun(KMeans::new, options, files)
+              .run(1, 2, 0, _ -> {}).requireDone().events().stream()
+                  .filter(event -> event.kind().equals("round"))
+                  .toList();
+
+      assertThat(rounds).as("the rounds until no centroid moved").hasSizeBetween(2, 12);
+      for (Event round : rounds) {
+        int[] clusters = plainClusters(points, centroids);
+        BigDecimal cost = BigDecimal.ZERO;
+        for (int number = 0; number < COUNT; number++) {
+          double distance = plainDistance(points[number], centroids.get(clusters[number]));
+          cost = cost.add(new BigDecimal(distance));
+        }
+        assertThat(round.get("cost").map(Double::valueOf)).contains(cost.doubleValue());
+        centroids = means(points, clusters, centroids);
+      }
     }
   }
 
