@@ -21,4 +21,5 @@ So the job must wait, or break the promise, as 13fc7636 did in silence. The ways
 | Publish with two copies, and add the third later | Two lost disks would meanwhile destroy a table whose job had reported success |
 
 **Decision.** The job waits, since that costs only time, and `status` names the disk. Freeing it ends the wait. So does starting any other worker, even one with too little memory to run the job, such as on a controller's machine.
+After 150 s the job fails, names the disk, and can be resumed (`CopiesTest.publishingFailsOnceADiskHasStayedFullAndCanBeResumed`, seen to fail while it waited without end).
 Draining the full worker accepts two copies. `CopiesTest.publishingBesideAFullDiskEndsOnceItIsDrainedOrAnyOtherWorkerJoins` shows both.

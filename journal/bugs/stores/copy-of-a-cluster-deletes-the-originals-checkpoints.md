@@ -1,6 +1,6 @@
 # A copy of a cluster deleted the original's checkpoints
 
-Date: 2027-01-09. Status: fixed in part.
+Date: 2027-01-09. Status: fixed in part, and the rest [later](../copies/copy-for-trying-the-upgrade-destroys-the-original.md).
 
 **Who found it.** An independent check of the operator's tools.
 

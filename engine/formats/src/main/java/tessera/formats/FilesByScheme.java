@@ -239,6 +239,12 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public Optional<String> whyDiscardIsUnsafe(String bin) throws IOException {
+    String target = unmounted(bin);
+    return storeOf(target).whyDiscardIsUnsafe(target);
+  }
+
+  @Override
   public void delete(String location) throws IOException {
     String target = unmounted(location);
     storeOf(target).delete(target);

@@ -2,7 +2,6 @@ package tessera.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,10 +16,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.core.output.Claims;
@@ -136,14 +135,38 @@ class OutputDirectoryTest {
     assertThat(directory.toFile().list()).containsOnly("part-00001", "_SUCCESS");
   }
 
-  @Test
-  @Tag("known-bug")
-  void aLaterFileIsKeptBesideAnotherClaimsUnfinishedCommit() throws IOException {
-    prepare(claim(true), "part-00000");
+  @ParameterizedTest
+  @CsvSource({"part-00005,false", "part-00005,true", "part-00001,false", "part-00001,true"})
+  void aLaterFileIsKeptBesideAnotherClaimsUnfinishedCommit(String name, boolean begun)
+      throws IOException {
+    OutputDirectory earlier = claim(true);
+    Publication unfinished = prepare(earlier, "part-00000", "part-00001");
     OutputDirectory output = claim(true);
-    put("part-00005");
-    publish(output, "part-00000");
-    assertThrows(AssertionError.class, () -> assertThat(directory.resolve("part-00005")).exists());
+    if (begun) {
+      moveFirstPart(earlier, unfinished);
+    }
+    Path mine = Files.writeString(directory.resolve(name), "x");
+
+    assertThatThrownBy(() -> publish(output, "part-00002"))
+        .hasMessageContaining(name + " appeared while the job ran");
+    assertThat(mine).hasContent("x");
+
+    Files.delete(mine);
+    publish(output, "part-00002");
+    assertThat(directory.toFile().list()).containsOnly("part-00002", "_SUCCESS");
+  }
+
+  @Test
+  void outputWhoseMarkerAnUnfinishedCommitHasRemovedIsReplaced() throws IOException {
+    OutputDirectory first = claim(true);
+    OutputDirectory second = claim(true);
+    OutputDirectory third = claim(true);
+    publish(first, "part-00000");
+    prepare(second, "part-00001");
+    Files.delete(directory.resolve("_SUCCESS"));
+
+    publish(third, "part-00002");
+    assertThat(directory.toFile().list()).containsOnly("part-00002", "_SUCCESS");
   }
 
   @Test

@@ -113,10 +113,12 @@ public sealed interface EpochMessage {
   /**
    * Down the tree, between steps: save the frozen version, and write some segments again.
    *
+   * @param fork for the names of the files
    * @param earlier the copies on each worker's disk that the checkpoint builds on
    */
   record Save(
       long checkpoint,
+      int fork,
       Map<Integer, List<SegmentRewrite>> rewrites,
       Map<Integer, List<ExpectedFile>> earlier)
       implements EpochMessage {}
@@ -156,8 +158,12 @@ public sealed interface EpochMessage {
   /** A copy or stripe that a holder should have, and its length. */
   record ExpectedFile(SavedFileName name, long bytes) {}
 
-  /** One that a worker lacks, or has too little of. */
-  record MissingCopy(int holder, SavedFileName file) {}
+  /**
+   * One that a worker has not found whole.
+   *
+   * @param looked false if its disk gave no answer
+   */
+  record MissingCopy(int holder, SavedFileName file, boolean looked) {}
 
   /**
    * Down the tree: this many workers outside the epoch have a good disk. A writer may leave that

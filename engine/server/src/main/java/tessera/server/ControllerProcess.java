@@ -159,6 +159,11 @@ public record ControllerProcess(
     }
 
     @Override
+    public boolean wasCopiedBeforeUpgrade() {
+      return ensemble.wasCopiedBeforeUpgrade();
+    }
+
+    @Override
     public String problem() {
       return disk.problem().isEmpty() ? ensemble.problem() : disk.problem();
     }

@@ -108,7 +108,7 @@ final class StateDirectory implements Closeable {
 
   /**
    * Refuses a copy of a directory that is still where it was last used. The two would have the same
-   * records, so each would delete the other's files, in shared storage and on the workers.
+   * records and addresses, so each could take the other's workers, and delete their files.
    */
   void refuseIfCopied() throws IOException {
     Path here = path.toRealPath();
@@ -121,7 +121,7 @@ final class StateDirectory implements Closeable {
             .equals(DurableFiles.readSealed(here.resolve(STAMP)))
         && !Files.isSameFile(original, here)) {
       throw new BadInputException(
-          ("%s is a copy of %s, and would delete that cluster's files in --checkpoints and --store."
+          ("%s is a copy of %s, and could take over that cluster's workers."
                   + " If the copy is to replace it, remove or rename the original; for a second cluster, use backup and restore")
               .formatted(here, original));
     }

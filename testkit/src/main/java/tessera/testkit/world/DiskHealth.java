@@ -12,6 +12,7 @@ public final class DiskHealth {
   private long stalledUntil;
   private String stalledDirectory = "";
   private long directoryStalledUntil;
+  private long listingsStalledUntil;
   private int slowness = 1;
 
   DiskHealth(World world) {
@@ -56,6 +57,15 @@ public final class DiskHealth {
   public void stallUnder(String directory, long nanos) {
     stalledDirectory = directory;
     directoryStalledUntil = world.eventQueue().now() + nanos;
+  }
+
+  /** The same for listings alone. */
+  public void stallListings(long nanos) {
+    listingsStalledUntil = world.eventQueue().now() + nanos;
+  }
+
+  long listingStallNanos() {
+    return Math.max(0, listingsStalledUntil - world.eventQueue().now());
   }
 
   long stallNanosAt(String location) {

@@ -139,6 +139,23 @@ public final class SimulatedEnsemble {
     }
   }
 
+  /** Puts copies in the place of the disks of the controllers, which are stopped. */
+  public void copyDisks() {
+    members.values().forEach(member -> member.id++);
+  }
+
+  /** Returns what gives the controllers the very disks that they have now. They must be stopped. */
+  public Runnable setAside() {
+    Saved saved = new Saved(new TreeMap<>(metadata), terms, departures);
+    Map<String, Long> disks = disks();
+    return () -> {
+      restore(saved.metadata);
+      terms = saved.terms;
+      generation++;
+      members.forEach((each, member) -> member.id = disks.getOrDefault(each.address(), 0L));
+    };
+  }
+
   /** The id of each controller's disk, by address. */
   public Map<String, Long> disks() {
     Map<String, Long> disks = new TreeMap<>();

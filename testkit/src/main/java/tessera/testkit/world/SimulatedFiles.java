@@ -40,6 +40,10 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
 
   @Override
   public List<Entry> list(String directory) throws IOException {
+    long stallNanos = machine.diskAt(directory).health().listingStallNanos();
+    if (stallNanos > 0) {
+      world.running().block(stallNanos);
+    }
     List<Entry> children = awaitDisk(directory).list(directory);
     returnSlowly();
     return children;

@@ -185,8 +185,40 @@ class ConfirmationTest extends CountingCluster {
   }
 
   @Test
-  void emptiedStoreDoesNotStopAJobWhoseCopyWasBegunInFormat9() {
+  void emptiedStoreGetsATableOfFormat9Again() {
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")).withStore(STORE));
+    await(() -> job.state().stopped());
+    stopLeaderWithCopiesOfFormat9();
+    cluster.start(cluster.controllers().getFirst());
+    world.eventQueue().runFor(5 * SECOND);
+    terminal.run(() -> terminal.backups().directory().files().delete(STORE + "/kept"));
+    restart();
+
+    await(() -> !world.shared().filesUnder(STORE + "/kept").isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void workersThatAllFallSilentShowNoReadAheadOfASoundStore(int steps) {
     serveOneKey();
+    world.shared().health().setSlowness(50);
+    int updates = 50 + steps;
+    for (int update = 0; update < updates; update++) {
+      client.ask(adding(1, "update " + update), replies::add);
+      client.ask(callOf("job", new TableRequest.Get(1)), _ -> {});
+      world.eventQueue().runFor(SECOND / 23);
+    }
+
+    List<Machine> silent = cluster.workers();
+    var _ = world.cut((from, to) -> silent.contains(from) || silent.contains(to));
+    world.eventQueue().runFor(8 * SECOND);
+    replaceAll(false);
+
+    await(() -> replies.size() == updates);
+    assertThat(get("job")).isEqualTo(100 + updates);
+  }
+
+  private void stopLeaderWithCopiesOfFormat9() {
     cluster.controllers().getFirst().kill();
     world.eventQueue().runFor(SECOND);
     cluster
@@ -203,6 +235,12 @@ class ConfirmationTest extends CountingCluster {
                   new StoreCopy.Recorded(
                       now.dataset(), now.directory(), now.copy(), 0, Volumes.NONE, false));
             });
+  }
+
+  @Test
+  void emptiedStoreDoesNotStopAJobWhoseCopyWasBegunInFormat9() {
+    serveOneKey();
+    stopLeaderWithCopiesOfFormat9();
     terminal.run(
         () -> {
           var files = terminal.backups().directory().files();

@@ -729,6 +729,63 @@ public class CopiesTest {
     checkCounts();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 20})
+  void updateIsNotAcknowledgedOnTopOfLostFilesWhoseListingIsLate(int seconds) {
+    start(4, 0, 0);
+    serve("");
+
+    loseEveryFile();
+    cluster.workers().forEach(each -> each.disk().health().stallListings(seconds * SECOND));
+    assertThat(ask(updateOfAnotherKey())).isInstanceOf(Reply.Served.class);
+    worker(0).kill();
+    cluster.start(worker(0));
+
+    checkCounts();
+  }
+
+  @Test
+  void tableWhoseOnlyCopyIsDamagedAtItsEndIsWrittenAgain() {
+    start(1, 2, 0);
+    worker(0).setBandwidth(500_000);
+    worker(0).setLongestQueue(PATIENCE);
+    world.addObserver(
+        new Observer() {
+          private final List<String> files = new ArrayList<>();
+
+          @Override
+          public void committed(Machine machine, Disk disk, String location) {
+            if (machine.equals(worker(0))
+                && location.startsWith(FILES)
+                && files.add(location)
+                && files.size() == 2) {
+              // The holder has made its own copy, and the others are still fetching the shard.
+              byte[] bytes = disk.read(files.getFirst()).orElseThrow();
+              bytes[bytes.length - 1] ^= 1;
+              disk.put(files.getFirst(), bytes);
+            }
+          }
+        });
+    worker(2).disk().health().stall(4 * SECOND);
+    submitLargeTable(3000);
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(hasEvent("recovery")).isTrue();
+  }
+
+  @Test
+  void publishingFailsOnceADiskHasStayedFullAndCanBeResumed() {
+    start(2, 1, 0);
+    Runnable freeSpace = worker(2).disk().health().fill();
+    submit(PUBLISHER, List.of("--publish=table"), "", 0);
+    world.eventQueue().runUntil(() -> job.state().stopped(), 2 * PATIENCE);
+
+    assertThat(job.failure().orElseThrow().message()).contains("worker-2", "No space left");
+    freeSpace.run();
+    job.resume();
+    await(() -> job.state() == JobState.DONE);
+  }
+
   @Test
   void updateIsNotAcknowledgedOnTopOfALostFileThatNoMemberHeld() {
     start(1, 3, 0);

@@ -41,6 +41,9 @@ class OutputOwnershipTest {
   private static final String OUTPUT = World.SHARED + "/output";
   private static final String FOREIGN_CLAIM = OUTPUT + "/_staging-1000000000abc";
 
+  /** Longer than a commit waits. */
+  private static final long LONG_OUTAGE = (30 * 60 + 20) * SECOND;
+
   @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
   private final Cluster cluster = new Cluster(world, ClusterShape.plain(3));
@@ -310,12 +313,13 @@ class OutputOwnershipTest {
           @Override
           public void created(Machine machine, Disk disk, String location) {
             if (location.equals(OUTPUT + "/part-00000") && !struck.getAndSet(true)) {
-              world.eventQueue().after(40 * SECOND, disk.health().takeDown());
+              world.eventQueue().after(LONG_OUTAGE, disk.health().takeDown());
             }
           }
         });
-    assertThat(awaitStop(job)).isEqualTo(JobState.FAILED);
-    world.eventQueue().runFor(40 * SECOND);
+    world.eventQueue().runUntil(() -> job.state().stopped(), LONG_OUTAGE);
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+    world.eventQueue().runFor(60 * SECOND);
     assertThat(world.shared().read(OUTPUT + "/_SUCCESS")).isEmpty();
     return job;
   }
@@ -328,12 +332,13 @@ class OutputOwnershipTest {
           @Override
           public void created(Machine machine, Disk disk, String location) {
             if (location.equals(OUTPUT + "/_SUCCESS") && marker().contains("first")) {
-              world.eventQueue().after(40 * SECOND, disk.health().takeDown());
+              world.eventQueue().after(LONG_OUTAGE, disk.health().takeDown());
             }
           }
         });
-    assertThat(awaitStop(job)).isEqualTo(JobState.FAILED);
-    world.eventQueue().runFor(40 * SECOND);
+    world.eventQueue().runUntil(() -> job.state().stopped(), LONG_OUTAGE);
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+    world.eventQueue().runFor(60 * SECOND);
     return job;
   }
 

@@ -205,7 +205,9 @@ class StripesTest {
     try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
       Cluster cluster = new Cluster(world, DIRECT);
       AtomicBoolean broken = new AtomicBoolean();
-      Submission job = failAfter(4, cluster, broken);
+      cluster.workers().forEach(worker -> worker.setSlowness(10));
+      Submission job = failAfter(8, cluster, broken);
+      assertThat(recordedFiles(cluster)).hasSize(6).allMatch(Manifest.SavedFile::isStriped);
 
       for (int first : new int[] {0, 2}) {
         cluster.workers().subList(first, first + 2).forEach(worker -> harm.strike(cluster, worker));

@@ -104,14 +104,18 @@ public final class CheckpointParticipant {
     scope.start(
         "save",
         () -> {
-          var listing = earlier.lookFor(save.earlier().getOrDefault(context.self(), List.of()));
-          SavedFileReport report = writeUntilDurable(checkpoint, replaceable, snapshots);
+          var expected = save.earlier().getOrDefault(context.self(), List.of());
+          var listing = earlier.lookFor(expected);
+          SavedFileReport report = writeUntilDurable(save, replaceable, snapshots);
           snapshots.forEach(each -> each.unpin().run());
           written.complete(true);
           byte[] encoded = Wire.encode(SavedFileReport.class, report);
+          Optional<List<SavedFileName>> answer = earlier.awaitMissing(listing, replaceable);
           List<MissingCopy> gone =
-              earlier.awaitMissing(listing).stream()
-                  .map(file -> new MissingCopy(context.self(), file))
+              answer
+                  .orElseGet(() -> expected.stream().map(EpochMessage.ExpectedFile::name).toList())
+                  .stream()
+                  .map(file -> new MissingCopy(context.self(), file, answer.isPresent()))
                   .toList();
           scope.post(
               () -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded), gone)));
@@ -194,13 +198,13 @@ public final class CheckpointParticipant {
   }
 
   private SavedFileReport writeUntilDurable(
-      long checkpoint, boolean mayStripe, List<Snapshot> snapshots) {
+      EpochMessage.Save save, boolean mayStripe, List<Snapshot> snapshots) {
 
     CheckpointWriter.Context writing = writing(context.plan().job(), spares);
     for (int restarts = 0; ; restarts++) {
       try {
         Optional<SavedFileReport> report =
-            new CheckpointWriter(writing, nameOf(checkpoint, restarts), mayStripe, restarts)
+            new CheckpointWriter(writing, nameOf(save, restarts), mayStripe, restarts)
                 .write(snapshots);
         if (report.isPresent()) {
           problem = "";
@@ -218,10 +222,10 @@ public final class CheckpointParticipant {
    * timed out, such as the deletion of a failed attempt's file, at any later time. A worker's disk
    * works in order, and there a new name would only pile up the failed attempts' good copies.
    */
-  private SavedFileName nameOf(long checkpoint, int restarts) {
+  private SavedFileName nameOf(EpochMessage.Save save, int restarts) {
     int members = context.plan().members().size();
     int attempt = spares.workersDisks ? 0 : restarts % (SavedFileName.WRITERS / members);
-    return new SavedFileName(checkpoint, context.self() + attempt * members);
+    return new SavedFileName(save.checkpoint(), context.self() + attempt * members, save.fork());
   }
 
   private CheckpointWriter.Context writing(long dataset, SpareHolders holders) {

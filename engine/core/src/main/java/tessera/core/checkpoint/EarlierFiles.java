@@ -1,9 +1,12 @@
 package tessera.core.checkpoint;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.task.Scope;
@@ -12,70 +15,77 @@ import tessera.protocol.SavedFileName;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Looks for a worker's copies of the earlier files that a serving job's checkpoint builds on, while
- * the new file is written. A disk that is slow or fails is passed over: the other holders look too.
- * Used by the task that saves.
+ * Looks for a worker's copies of the earlier files that a checkpoint builds on, while the new file
+ * is written. If the disk gives no answer in time, a serving job writes their contents again, on
+ * the disks that work. That may be much, so it first waits a while. Used by the task that saves.
  */
 final class EarlierFiles {
-  /** How long a listing may outlast the write. */
-  private static final Duration PATIENCE = Duration.ofMillis(500);
+  /** How long a listing may outlast the write, at least. */
+  private static final long PATIENCE_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A serving job also waits for as long as it would take to write the files again, at 25 MB/s. */
+  private static final int NANOS_PER_BYTE = 40;
+
+  private static final long MOST_PATIENCE_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
-
-  /** After a slow listing, none is waited for during this many times the delay that it caused. */
-  private static final int AVOIDANCE_FACTOR = 10;
 
   private final Scope scope;
   private final Scheduler scheduler;
   private final DatasetDirectory directory;
-  private CompletableFuture<List<SavedFileName>> listing = nothingMissing();
-  private long noWaitBeforeNanos;
+  private CompletableFuture<Optional<List<SavedFileName>>> listing =
+      completedFuture(Optional.empty());
+  private long expectedBytes;
+
+  /** For the slow listings in a row, which share one patience. */
+  private long waitedNanos;
 
   EarlierFiles(Scope scope, Scheduler scheduler, DatasetDirectory directory) {
     this.scope = scope;
     this.scheduler = scheduler;
     this.directory = directory;
-    noWaitBeforeNanos = scope.nowNanos();
   }
 
   /** Begins to look, unless the disk still owes the last answer. */
-  CompletableFuture<List<SavedFileName>> lookFor(List<ExpectedFile> expected) {
-    if (expected.isEmpty() || !listing.isDone()) {
-      return nothingMissing();
+  CompletableFuture<Optional<List<SavedFileName>>> lookFor(List<ExpectedFile> expected) {
+    if (expected.isEmpty()) {
+      return completedFuture(Optional.of(List.of()));
+    } else if (!listing.isDone()) {
+      return completedFuture(Optional.empty());
     }
-    CompletableFuture<List<SavedFileName>> found = new CompletableFuture<>();
+    var found = new CompletableFuture<Optional<List<SavedFileName>>>();
     listing = found;
+    expectedBytes = expected.stream().mapToLong(ExpectedFile::bytes).sum();
     scope.start(
         "list",
         () -> {
           try {
-            found.complete(directory.missingOrShort(expected));
+            found.complete(Optional.of(directory.missingOrShort(expected)));
           } catch (IOException | UncheckedIOException _) {
             // The worker's sweep reports a disk that cannot be read.
-            found.complete(List.of());
+            found.complete(Optional.empty());
           }
         });
     return found;
   }
 
-  /** Those that are gone or cut short, if the disk says so in time. */
-  List<SavedFileName> awaitMissing(CompletableFuture<List<SavedFileName>> found) {
+  /** Those that are gone or cut short; empty if the disk does not say so in time. */
+  Optional<List<SavedFileName>> awaitMissing(
+      CompletableFuture<Optional<List<SavedFileName>>> found, boolean replaceable) {
     long fromNanos = scope.nowNanos();
-    if (found.isDone() || fromNanos < noWaitBeforeNanos) {
-      return found.getNow(List.of());
+    if (!found.isDone()) {
+      long nanos =
+          replaceable
+              ? PATIENCE_NANOS
+              : Math.min(PATIENCE_NANOS + NANOS_PER_BYTE * expectedBytes, MOST_PATIENCE_NANOS)
+                  - waitedNanos;
+      var inTime = found.copy();
+      scheduler.schedule(
+          Duration.ofNanos(Math.max(0, nanos)), () -> inTime.complete(Optional.empty()));
+      scope.await(inTime);
     }
-    CompletableFuture<List<SavedFileName>> inTime = found.copy();
-    scheduler.schedule(PATIENCE, () -> inTime.complete(List.of()));
-    List<SavedFileName> missing = scope.await(inTime);
-    // A longer wait means that this process was paused.
-    long delayNanos = Math.min(scope.nowNanos() - fromNanos, PATIENCE.toNanos());
-    if (delayNanos > SLOW_NANOS) {
-      noWaitBeforeNanos = scope.nowNanos() + AVOIDANCE_FACTOR * delayNanos;
-    }
+    Optional<List<SavedFileName>> missing = found.getNow(Optional.empty());
+    long delayNanos = scope.nowNanos() - fromNanos;
+    waitedNanos = missing.isPresent() && delayNanos > SLOW_NANOS ? waitedNanos + delayNanos : 0;
     return missing;
-  }
-
-  private static CompletableFuture<List<SavedFileName>> nothingMissing() {
-    return CompletableFuture.completedFuture(List.of());
   }
 }

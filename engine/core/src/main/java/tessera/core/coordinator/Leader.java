@@ -147,6 +147,7 @@ final class Leader {
     if (rollbackCheck.halt().isEmpty()) {
       StoreUpgrade.run(term, environment.scheduler());
       drains.inherit();
+      store.setFork(term.fork());
       store.inheritCopies(
           term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class).values(),
           this::recordStoreCopy,

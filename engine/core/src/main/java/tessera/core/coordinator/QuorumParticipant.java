@@ -21,6 +21,11 @@ public interface QuorumParticipant {
     return Map.of();
   }
 
+  /** Whether this member's files were copied after a release without such ids last used them. */
+  default boolean wasCopiedBeforeUpgrade() {
+    return false;
+  }
+
   /** The controllers' addresses, if the ensemble is theirs. They may grow while this one runs. */
   default List<String> controllers() {
     return List.of();

@@ -154,6 +154,7 @@ final class Takeover {
           .put(KnownDisks.KEY, KnownDisks.class, known)
           .then(() -> recorder = new DiskRecorder(term, known));
     }
+    term.joinFork(voting, node.quorumParticipant.wasCopiedBeforeUpgrade(), first);
     term.write(first, () -> lead(term));
   }
 

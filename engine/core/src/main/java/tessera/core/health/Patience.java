@@ -19,6 +19,12 @@ public record Patience(long outageTicks, boolean knowsItsStores) {
   /** A job that has yet to load its input has little to lose, and may just be set up wrongly. */
   private static final int FIRST_LOAD_TICKS = 150 * Ticks.PER_SECOND;
 
+  /**
+   * For disks that cannot take a result. They seldom mend by themselves, and the job can be
+   * resumed.
+   */
+  public static final int RESULT_TICKS = 150 * Ticks.PER_SECOND;
+
   /** Of a batch job that has yet to run. */
   public static final Patience OF_NEW_JOB = of(false, false, false);
 

@@ -70,6 +70,7 @@ public final class Term {
   private long blankUntil;
 
   private boolean over;
+  private int fork;
 
   /**
    * Begins a term.
@@ -173,6 +174,15 @@ public final class Term {
       lacked.ifPresent(it -> changes.put(Ancestry.LACKS, Message.MetadataVersion.class, it));
       metadata.write(changes.puts, changes.deletes, () -> {});
     }
+  }
+
+  /** Settles which {@link Fork} this term belongs to, with its first write. */
+  public void joinFork(Map<String, Long> voting, boolean copiedBeforeUpgrade, Changes first) {
+    fork = Fork.of(this, voting, copiedBeforeUpgrade, first);
+  }
+
+  public int fork() {
+    return fork;
   }
 
   public boolean isOver() {

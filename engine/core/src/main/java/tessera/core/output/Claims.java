@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -99,6 +100,7 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
       boolean filled = !overwrite && !content.isEmpty();
       if (!contested && !filled && output.isClaimed()) {
         if (overwrite) {
+          refuseUnsafeStore(output, content);
           OldFiles.record(output, content);
         }
         return claim;
@@ -107,6 +109,18 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
       sleep.accept(Duration.ofMillis(unique % MAX_BACKOFF_MILLIS));
     }
     throw inUse("another job", location);
+  }
+
+  private void refuseUnsafeStore(OutputDirectory output, List<FileStore.Entry> old)
+      throws IOException {
+    Optional<String> why =
+        old.isEmpty() ? Optional.empty() : files.whyDiscardIsUnsafe(output.bin());
+    if (why.isPresent()) {
+      files.delete(output.staging());
+      throw new BadInputException(
+          "%s cannot be overwritten: %s, so a delete that comes late could remove a later output. Remove the old output yourself, or choose another --output"
+              .formatted(output.location(), why.get()));
+    }
   }
 
   /** Refuses to go on with a stopped job's claim while another job is writing there. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -64,17 +63,12 @@ record OldFiles(Optional<Set<String>> recorded, boolean followsOthers, Optional<
     return old;
   }
 
-  /**
-   * One that was neither recorded nor is in the marker. It is the user's, unless the commit of
-   * another claim is under way.
-   */
-  Optional<FileStore.Entry> firstUnexplained(List<FileStore.Entry> old) {
-    Set<String> published = new HashSet<>(marker.map(Marker::files).orElse(List.of()));
-    published.add(OutputFiles.SUCCESS);
-    return old.stream()
-        .filter(
-            entry -> recorded.isPresent() && !wasThere(entry) && !published.contains(entry.name()))
-        .findFirst();
+  /** Whether it has come since the claim was made, and is not in the marker. */
+  boolean isUnexplained(FileStore.Entry entry) {
+    return recorded.isPresent()
+        && !wasThere(entry)
+        && !entry.name().equals(OutputFiles.SUCCESS)
+        && marker.filter(present -> present.files().contains(entry.name())).isEmpty();
   }
 
   boolean mayInclude(FileStore.Entry entry) {

@@ -175,9 +175,9 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     }
     Claims.Listing present = Claims.Listing.of(files, location);
     OldFiles old = OldFiles.of(this, overwrite);
-    var unexplained = old.firstUnexplained(old.among(present.content(), all.keySet()));
-    if (unexplained.isPresent() && !anotherMayBeCommitting(present.claims())) {
-      throw OldFiles.appeared(unexplained.get());
+    List<FileStore.Entry> found = old.among(present.content(), all.keySet());
+    if (old.followsOthers()) {
+      new OtherCommits(this, old).requireAuthorsOf(found, present.claims(), epoch);
     }
     List<String> lower =
         present.claims().stream()
@@ -188,18 +188,6 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     recordVersions(publication, staged);
     files.write(staging() + "/" + PLAN + Long.toHexString(epoch), publication.encode());
     return publication;
-  }
-
-  /** A commit begins with a staged marker, and revokes the lower claims, this one among them. */
-  private boolean anotherMayBeCommitting(List<Long> claims) throws IOException {
-    for (long each : claims) {
-      List<FileStore.Entry> staged = files.list(location + "/" + stagingName(each));
-      if (!isClaimed(staged)
-          || (each != claim && staged.stream().anyMatch(file -> file.name().startsWith(SUCCESS)))) {
-        return true;
-      }
-    }
-    return !claims.contains(claim);
   }
 
   /** Keeps the winners' versions, by which they are known once they have been moved. */
@@ -358,19 +346,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
    * output. Like a deposed leader, the caller may do so at the same time as anyone else.
    */
   public void finishInterruptedCommit() throws IOException {
-    // No epoch follows the one whose publication was recorded.
-    Optional<FileStore.Entry> latest =
-        files.list(staging()).stream()
-            .filter(entry -> entry.name().startsWith(PLAN))
-            .max(
-                Comparator.comparingInt((FileStore.Entry entry) -> entry.name().length())
-                    .thenComparing(FileStore.Entry::name));
-    if (latest.isEmpty()) {
-      return;
-    }
-    Optional<Publication> plan =
-        OutputFiles.read(files, latest.get().location())
-            .flatMap(text -> Publication.parse(location, text));
+    Optional<Publication> plan = planAmong(files.list(staging()));
     if (plan.isPresent() && hasBegun(plan.get()) && isPending(plan.get())) {
       LOG.info("finishing the interrupted commit of {}", staging());
       try {
@@ -379,6 +355,20 @@ public record OutputDirectory(FileStore files, String location, long claim) {
         LOG.warn("cannot finish the commit of {}: {}", staging(), e.getMessage());
       }
     }
+  }
+
+  /** The latest, since no epoch follows the one whose publication was recorded. */
+  Optional<Publication> planAmong(List<FileStore.Entry> staged) throws IOException {
+    Optional<FileStore.Entry> latest =
+        staged.stream()
+            .filter(entry -> entry.name().startsWith(PLAN))
+            .max(
+                Comparator.comparingInt((FileStore.Entry entry) -> entry.name().length())
+                    .thenComparing(FileStore.Entry::name));
+    return latest.isEmpty()
+        ? Optional.empty()
+        : OutputFiles.read(files, latest.get().location())
+            .flatMap(text -> Publication.parse(location, text));
   }
 
   /** A job that has only prepared may yet be cancelled, so its plan is not enough. */

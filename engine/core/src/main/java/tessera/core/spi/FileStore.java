@@ -206,6 +206,11 @@ public interface FileStore {
     makeDirectory(bin);
   }
 
+  /** Tries the store out, and says why a {@link #discard} might outlast this bin, if it might. */
+  default Optional<String> whyDiscardIsUnsafe(String bin) throws IOException {
+    return Optional.empty();
+  }
+
   /**
    * Takes those of a directory's named children that exist out of it. Once the bin has been deleted
    * this may fail but removes nothing more, even in a call that began before.

@@ -202,7 +202,7 @@ final class CopyCount {
 
     boolean isSafe(SavedFile file, int needed) {
       return file.holders().isEmpty()
-          ? !isLost(file)
+          ? !isLost(file) && !store.isForeign(file)
           : notBad(file) >= needed && readable(file) >= Math.min(2, needed);
     }
 

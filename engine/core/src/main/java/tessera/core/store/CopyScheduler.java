@@ -265,6 +265,12 @@ final class CopyScheduler {
     /** The targets beside which another has advanced, perhaps by filling the holder's link. */
     private final Set<Member> overtaken = new HashSet<>();
 
+    /**
+     * Those that began again since one last finished. They overtake nobody, or targets would take
+     * turns at a damaged file for ever.
+     */
+    private final Set<Member> restarted = new HashSet<>();
+
     private final List<Runnable> withdrawals = new ArrayList<>();
     private List<Member> targets = List.of();
     private SavedFileName name = new SavedFileName(0, 0);
@@ -274,6 +280,7 @@ final class CopyScheduler {
     private int lateAttempts;
     private long notBeforeTick;
     private int failedReads;
+    private int failedWrites;
     private String problem = "";
 
     Copy(Kind kind, Place from, List<Source> sources, Place to, Consumer<Copy> onChange) {
@@ -460,6 +467,11 @@ final class CopyScheduler {
       return failedReads;
     }
 
+    /** How often a target has failed to write it. */
+    int failedWrites() {
+      return failedWrites;
+    }
+
     /** The latest failure, unless a target has succeeded since; or empty. */
     String problem() {
       return problem;
@@ -498,7 +510,7 @@ final class CopyScheduler {
       targets = chosen;
       unanswered.addAll(chosen);
       begunTick = store.clock.now();
-      name = new SavedFileName(store.nextStamp(), 0);
+      name = new SavedFileName(store.nextStamp(), 0, to.isShared() ? store.fork() : 0);
       Set<String> involved = new HashSet<>(targets.stream().map(Member::name).toList());
       sources.forEach(source -> involved.addAll(source.file().holders()));
       Map<String, String> addresses = new TreeMap<>();
@@ -516,6 +528,7 @@ final class CopyScheduler {
               to.isShared() ? partBytes / 4 : partBytes,
               kind != Kind.REPAIR && kind != Kind.TRANSFER,
               kind.lane);
+      restarted.clear();
       targets.forEach(target -> assign(target, work));
     }
 
@@ -528,13 +541,16 @@ final class CopyScheduler {
 
     private void answered(Member target, FileCopier.Task work, ReplicaReport report) {
       if (report.outcome() == Outcome.ADVANCED) {
-        unanswered.stream().filter(each -> !each.equals(target)).forEach(overtaken::add);
+        if (!restarted.contains(target)) {
+          unanswered.stream().filter(each -> !each.equals(target)).forEach(overtaken::add);
+        }
         return;
       }
       if (report.outcome() == Outcome.DONE) {
         queueOf(target, queueKey).shunnedUntilTick = 0;
         unanswered.remove(target);
         durableCopies++;
+        restarted.clear();
         failedReads = 0;
         problem = "";
         onChange.accept(this);
@@ -545,6 +561,7 @@ final class CopyScheduler {
       if (report.outcome() == Outcome.UNREADABLE && overtaken.contains(target)) {
         // A new attempt would undo the other's work, and crowd this one out again. Its task has
         // ended without a finished file, so it may write the same name.
+        restarted.add(target);
         assign(target, work);
         onChange.accept(this);
         return;
@@ -554,6 +571,7 @@ final class CopyScheduler {
       } else if (!kind.isTransfer()) {
         // A transfer's failure may be that of the shared storage.
         store.health.copyFailed(target);
+        failedWrites++;
       }
       distrust(target);
       notBeforeTick = store.clock.now() + kind.retryTicks;

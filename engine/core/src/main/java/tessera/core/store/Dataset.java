@@ -115,6 +115,11 @@ public final class Dataset {
     return id;
   }
 
+  /** The fork in the names of its new files in shared storage. */
+  public int fork() {
+    return store.fork();
+  }
+
   /** Gives the dataset an owner, whose manifest the metadata store has or is about to have. */
   public void adopt(Owner next, Optional<Manifest> manifest) {
     owner = Optional.of(next);
@@ -179,7 +184,11 @@ public final class Dataset {
 
   /** Whether an epoch of its job is under way. */
   public boolean hasWriters() {
-    return owner.flatMap(Owner::writers).isPresent();
+    return writers().isPresent();
+  }
+
+  Optional<List<Member>> writers() {
+    return owner.flatMap(Owner::writers);
   }
 
   /** How safe the recorded files are, if there are any. */

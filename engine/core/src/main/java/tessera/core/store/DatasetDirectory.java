@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import tessera.core.spi.FileStore;
 import tessera.protocol.EpochMessage.ExpectedFile;
 import tessera.protocol.JobSpec;
@@ -59,14 +60,17 @@ public record DatasetDirectory(FileStore files, String location) {
    */
   public List<SavedFileName> sweep(long deletableBefore, Collection<SavedFileName> keep)
       throws IOException {
+    return sweep(file -> file.checkpoint() < deletableBefore, keep);
+  }
+
+  List<SavedFileName> sweep(Predicate<SavedFileName> deletable, Collection<SavedFileName> keep)
+      throws IOException {
     Set<SavedFileName> unseen = new LinkedHashSet<>(keep);
     for (FileStore.Entry entry : files.list(location)) {
       Optional<SavedFileName> file =
           SavedFileName.parse(entry.name())
               .filter(name -> !entry.directory() && name.fileName().equals(entry.name()));
-      if (file.isPresent()
-          && !unseen.remove(file.get())
-          && file.get().checkpoint() < deletableBefore) {
+      if (file.isPresent() && !unseen.remove(file.get()) && deletable.test(file.get())) {
         files.delete(entry.location());
       }
     }
@@ -86,6 +90,18 @@ public record DatasetDirectory(FileStore files, String location) {
         .filter(file -> lengths.getOrDefault(file.name().fileName(), -1L) < file.bytes())
         .map(ExpectedFile::name)
         .toList();
+  }
+
+  /** As {@link #remove}, but beside another fork's checkpoint deletes only this fork's. */
+  public void removeFor(int fork) throws IOException {
+    var saved = new DatasetDirectory(files, StoreLayout.savedFilesIn(location));
+    if (files.list(saved.location).stream()
+        .flatMap(entry -> SavedFileName.parse(entry.name()).stream())
+        .allMatch(file -> file.fork() == fork)) {
+      remove();
+    } else {
+      saved.sweep(file -> file.fork() == fork, List.of());
+    }
   }
 
   /** Deletes checkpoints and jars, and the directory too unless somebody has put more into it. */

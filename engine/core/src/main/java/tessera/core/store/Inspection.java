@@ -34,8 +34,8 @@ public sealed interface Inspection {
     }
   }
 
-  /** Deletes the files that are not kept, and looks for the others. */
-  record Sweep(Message.Retention retention) implements Inspection {
+  /** Deletes the fork's files that are not kept, and looks for the others. */
+  record Sweep(Message.Retention retention, int fork) implements Inspection {
     private static final Logger LOG = LoggerFactory.getLogger(Sweep.class);
 
     @Override
@@ -46,7 +46,9 @@ public sealed interface Inspection {
     @Override
     public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
       try {
-        return directory.sweep(retention.deletableBefore(), retention.keep());
+        return directory.sweep(
+            file -> file.fork() == fork && file.checkpoint() < retention.deletableBefore(),
+            retention.keep());
       } catch (IOException | UncheckedIOException e) {
         // A file that cannot be deleted must not hide one that is missing.
         LOG.warn("cannot sweep {}: {}", directory.location(), e.toString());
@@ -59,7 +61,8 @@ public sealed interface Inspection {
    * A {@link Sweep} and a {@link Listing} of a {@link StoreCopy}'s directory, which it makes if
    * need be.
    */
-  record Upkeep(Message.Retention retention, List<ExpectedFile> expected) implements Inspection {
+  record Upkeep(Message.Retention retention, int fork, List<ExpectedFile> expected)
+      implements Inspection {
     @Override
     public int size() {
       return retention.keep().size();
@@ -79,7 +82,7 @@ public sealed interface Inspection {
         files.tryMakePrivate(location);
       }
       return Stream.concat(
-              new Sweep(retention).findBad(directory).stream(),
+              new Sweep(retention, fork).findBad(directory).stream(),
               directory.missingOrShort(expected).stream())
           .distinct()
           .toList();
@@ -100,7 +103,7 @@ public sealed interface Inspection {
   }
 
   /** Removes the directory of a job that has stopped for good. */
-  record Removal() implements Inspection {
+  record Removal(int fork) implements Inspection {
     @Override
     public int size() {
       return 0;
@@ -108,7 +111,7 @@ public sealed interface Inspection {
 
     @Override
     public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
-      directory.remove();
+      directory.removeFor(fork);
       return List.of();
     }
   }

@@ -145,7 +145,9 @@ public final class SharedFiles {
     }
     sweeping = true;
     ticksSinceSweep = 0;
-    inspect(new Inspection.Sweep(dataset.retentionOn(SavedFile.SHARED)), () -> sweeping = false);
+    inspect(
+        new Inspection.Sweep(dataset.retentionOn(SavedFile.SHARED), dataset.fork()),
+        () -> sweeping = false);
   }
 
   /** A pass takes the files that there were when it began, so that new ones cannot prolong it. */

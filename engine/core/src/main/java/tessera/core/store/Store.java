@@ -54,6 +54,7 @@ public final class Store {
 
   StoreCopy.Records copyRecords = (_, _, _) -> {};
   BiConsumer<String, Volumes> remakeParent = (_, _) -> {};
+  BiConsumer<String, Consumer<Volumes>> findVolumes = (_, _) -> {};
   Consumer<Member> askForHeartbeat = _ -> {};
 
   /** The last tick at which no worker had given notice. */
@@ -70,6 +71,7 @@ public final class Store {
   private final long begunTick;
   private long joinedOrLeftTick;
   private long horizon;
+  private int fork;
   private boolean anyHasNotice;
 
   /**
@@ -93,6 +95,20 @@ public final class Store {
     horizon = stamps.getAsLong();
     begunTick = clock.now();
     joinedOrLeftTick = begunTick;
+  }
+
+  /** Sets the only fork whose files in shared storage this leader writes, builds on and deletes. */
+  public void setFork(int id) {
+    fork = id;
+  }
+
+  public int fork() {
+    return fork;
+  }
+
+  /** Whether another fork may delete the file at any time. */
+  boolean isForeign(Manifest.SavedFile file) {
+    return file.isShared() && file.name().fork() != fork;
   }
 
   /** A new staged dataset, in the name of its user. */
@@ -138,10 +154,12 @@ public final class Store {
       Consumer<Member> askForHeartbeat) {
     copyRecords = records;
     remakeParent = directories::remakeParentOf;
+    findVolumes = directories::findVolumesOf;
     this.askForHeartbeat = askForHeartbeat;
     for (StoreCopy.Recorded each : recorded) {
       Dataset dataset = dataset(each.dataset());
       dataset.storeCopy = Optional.of(new StoreCopy(this, dataset, each));
+      dataset.storeCopy.get().learnVolumes();
     }
   }
 
@@ -273,7 +291,7 @@ public final class Store {
     }
     scheduler.inspect(
         workers.next(),
-        new FileCopier.Inspect(location, new Inspection.Removal()),
+        new FileCopier.Inspect(location, new Inspection.Removal(fork)),
         result -> removeShared(location, workers, removed || result.isPresent(), done));
   }
 

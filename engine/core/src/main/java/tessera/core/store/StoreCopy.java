@@ -14,6 +14,7 @@ import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
 import tessera.core.task.Ticks;
+import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Since;
@@ -92,6 +93,9 @@ public final class StoreCopy {
 
   /** When a pass last ended, or none was needed. */
   private long caughtUpTick;
+
+  private final Map<Member, Long> beatsWhenOverdue = new HashMap<>();
+  private boolean writersWereHeard;
 
   /** No client has been answered from a later manifest than this, unless the copy covered it. */
   private long revealed;
@@ -209,9 +213,27 @@ public final class StoreCopy {
     return isOverdue() && (!upkeep.hasDirectory() || !problem().isEmpty());
   }
 
-  /** Whether those who need not wait for it should stop. */
+  /**
+   * Whether those who need not wait for it should stop. Silent workers hold a copy up just as a
+   * silent store does, so each of the job's must have been heard since it became overdue.
+   */
   public boolean isStalledOrSilent() {
-    return isStalled() || store.clock.now() - caughtUpTick > SILENCE_TICKS;
+    return (isStalled() || store.clock.now() - caughtUpTick > SILENCE_TICKS) && writersWereHeard;
+  }
+
+  private void listenToWriters() {
+    if (!isOverdue()) {
+      beatsWhenOverdue.clear();
+      writersWereHeard = false;
+      return;
+    }
+    Set<Member> heard = new HashSet<>();
+    for (Message.Heartbeat each : store.failureDetector.heartbeats()) {
+      if (each.beat() > beatsWhenOverdue.computeIfAbsent(each.worker(), _ -> each.beat())) {
+        heard.add(each.worker());
+      }
+    }
+    writersWereHeard = dataset.writers().filter(heard::containsAll).isPresent();
   }
 
   /** Those that are, or may become, the recorded copy. */
@@ -273,6 +295,7 @@ public final class StoreCopy {
     } else if (!problem().isEmpty()) {
       upkeep.listSoon();
     }
+    listenToWriters();
     upkeep.tick();
   }
 
@@ -297,7 +320,7 @@ public final class StoreCopy {
   private void beginIfDue(Manifest next) {
     boolean due =
         pass.map(each -> !each.source.files().equals(next.files()) && isStuck(each, next))
-            .orElseGet(() -> !isCopied(next));
+            .orElseGet(() -> !isCopied(next) || needlesslyHasForeignFiles(next));
     if (!due || !upkeep.hasDirectory() || !isWhole(next)) {
       return;
     }
@@ -311,8 +334,17 @@ public final class StoreCopy {
     long ageNanos = owner.map(Dataset.Owner::ageNanos).orElse(0L);
     pass = Optional.of(new Pass(next, ageNanos, dataset.pin(next), transfer, firstStamp));
     transfer.copyRest(
-        next.withShared(this::find), new Place(dataset.id(), ""), new Place(0, directory()));
+        next.withShared(each -> find(each).filter(at -> at.file().fork() == store.fork())),
+        new Place(dataset.id(), ""),
+        new Place(0, directory()));
     pass.ifPresent(this::endIfCopied);
+  }
+
+  /** Whether it relies on files of another fork for something that the workers have. */
+  private boolean needlesslyHasForeignFiles(Manifest source) {
+    return lastCopy().stream()
+        .flatMap(copy -> copy.files().stream())
+        .anyMatch(file -> store.isForeign(file) && !source.files().contains(file));
   }
 
   /** Why the manifest that is being copied cannot be read from the workers, if it cannot. */
@@ -396,10 +428,25 @@ public final class StoreCopy {
     long deletableBefore = pass.map(Pass::firstStamp).orElseGet(store::nextStamp);
     return new Inspection.Upkeep(
         new Message.Retention(dataset.id(), deletableBefore, keep),
+        store.fork(),
         lastCopy().stream()
             .flatMap(copy -> copy.files().stream())
             .map(file -> file.expectedOn(SavedFile.SHARED))
             .toList());
+  }
+
+  /** A record of format 9 has no volumes, and needs them once the store has been emptied. */
+  void learnVolumes() {
+    if (volumes.byDirectory().isEmpty()) {
+      store.findVolumes.accept(
+          directory(),
+          found -> {
+            if (!dataset.isDropped() && !found.byDirectory().isEmpty()) {
+              volumes = found;
+              record(lastCopy(), copiedAtNanos());
+            }
+          });
+    }
   }
 
   /** The store may have been emptied. A job that is ending removes that directory itself. */

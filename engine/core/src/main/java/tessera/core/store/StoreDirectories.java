@@ -21,7 +21,7 @@ public final class StoreDirectories {
 
   private final FileStore files;
   private final Scope scope;
-  private final Set<String> remaking = new HashSet<>();
+  private final Set<String> underWay = new HashSet<>();
 
   public StoreDirectories(Environment environment) {
     files = environment.files();
@@ -35,7 +35,7 @@ public final class StoreDirectories {
   public void remakeParentOf(String directory, Volumes volumes) {
     String parent = StoreLayout.parentOf(directory);
     String store = StoreLayout.storeOf(directory);
-    if (!volumes.byDirectory().containsKey(store) || !remaking.add(parent)) {
+    if (!volumes.byDirectory().containsKey(store) || !underWay.add(parent)) {
       return;
     }
     scope.start(
@@ -46,7 +46,23 @@ public final class StoreDirectories {
             files.makeDirectory(parent);
           }
         },
-        () -> remaking.remove(parent));
+        () -> underWay.remove(parent));
+  }
+
+  /** Tells what is on the way to a copy's store, if this machine sees the copy's directory. */
+  void findVolumesOf(String directory, Consumer<Volumes> found) {
+    if (!directory.startsWith("/") || !underWay.add(directory)) {
+      return;
+    }
+    scope.start(
+        "find-store",
+        () -> {
+          if (files.describe(directory).isPresent()) {
+            scope.post(
+                found, Volumes.above(List.of(StoreLayout.storeOf(directory)), files.mounts()));
+          }
+        },
+        () -> underWay.remove(directory));
   }
 
   /**

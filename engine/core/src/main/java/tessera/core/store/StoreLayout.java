@@ -39,6 +39,11 @@ public record StoreLayout(String store, String job) {
     return parentOf(parentOf(directory));
   }
 
+  /** Where the saved files under a job's or a copy's directory lie. */
+  static String savedFilesIn(String directory) {
+    return isJobDirectory(directory) ? directory + "/checkpoint" : directory;
+  }
+
   static String parentOf(String location) {
     return location.substring(0, Math.max(0, location.lastIndexOf('/')));
   }
@@ -50,7 +55,7 @@ public record StoreLayout(String store, String job) {
 
   /** Where a job's checkpoint is copied, unless it goes to {@code --checkpoints}. */
   public static Optional<String> checkpointOf(JobSpec spec) {
-    return of(spec).filter(_ -> spec.savesOnWorkers()).map(it -> it.jobDirectory() + "/checkpoint");
+    return of(spec).filter(_ -> spec.savesOnWorkers()).map(it -> savedFilesIn(it.jobDirectory()));
   }
 
   public String results() {

@@ -122,6 +122,7 @@ final class StoreUpkeep {
     unreachable = absent.isEmpty();
     if (absent.isPresent()) {
       hasDirectory = true;
+      copy.learnVolumes();
       seenTick = begunTick;
       missing.retainAll(absent.get());
       noteBad(missing, absent.get());

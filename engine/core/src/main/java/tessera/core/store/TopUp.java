@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.Collectors;
+import tessera.core.health.Patience;
 import tessera.core.store.CopyScheduler.Copy;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.FileCopier.Source;
@@ -22,6 +23,7 @@ import tessera.protocol.SavedFileName;
  */
 public final class TopUp {
   private static final int READ_ATTEMPTS = 2;
+  private static final int WRITE_ATTEMPTS = 6;
   private static final int REPORTED_DELAY_TICKS = 5 * Ticks.PER_SECOND;
 
   private final Store store;
@@ -32,6 +34,7 @@ public final class TopUp {
   private final Map<SavedFile, Copy> copies = new LinkedHashMap<>();
   private final long begunTick;
   private String problem = "";
+  private boolean lacksDisks;
 
   /**
    * The caller keeps the manifest's files from being deleted, and the result's before it closes.
@@ -71,6 +74,11 @@ public final class TopUp {
   /** Whether some file cannot be read, and so must be written again. */
   public boolean hasFailed() {
     return copies.values().stream().anyMatch(copy -> copy.failedReads() >= READ_ATTEMPTS);
+  }
+
+  /** Whether disks have refused some file again and again, for minutes, and still do. */
+  public boolean lacksDisks() {
+    return lacksDisks;
   }
 
   /** Why it is delayed, if it is. */
@@ -120,6 +128,9 @@ public final class TopUp {
   private void copyChanged(Copy copy) {
     problem = copy.problem().isEmpty() ? problem : copy.problem();
     if (copy.isWaiting()) {
+      lacksDisks |=
+          copy.failedWrites() >= WRITE_ATTEMPTS
+              && store.clock.now() - begunTick > Patience.RESULT_TICKS;
       dataset.releaseUnneeded();
     }
   }

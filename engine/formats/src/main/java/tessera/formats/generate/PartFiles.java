@@ -20,6 +20,7 @@ import tessera.core.output.OutputFiles;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.PeerHosts;
 import tessera.formats.remote.Parallel;
+import tessera.protocol.Volumes;
 
 /**
  * The files of one part of some generated data, which appear only once all are written. Whole data
@@ -64,6 +65,7 @@ record PartFiles(FileStore store, String location, int part, int parts) {
   void write(int files, String suffix, boolean overwrite, Content content) throws IOException {
     String directory = location.replaceFirst("(?<=[^/])/+$", "");
     String prefix = parts == 1 ? "part-" : "part-" + padded(part) + "-";
+    Volumes.NONE.requireMounted(directory, store.mounts());
     List<FileStore.Entry> replaced = replacedFiles(directory, prefix, suffix, overwrite);
     store.makeDirectory(directory);
     if (parts > 1) {

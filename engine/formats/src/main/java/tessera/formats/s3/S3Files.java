@@ -301,17 +301,30 @@ public final class S3Files implements FileStore {
     if (keys.isEmpty()) {
       return;
     }
-    Boolean conditional = deletesConditionally.get(at.bucket());
-    if (conditional == null) {
-      conditional = tombstone.probeConditionalDelete();
-      deletesConditionally.put(at.bucket(), conditional);
-    }
-    if (conditional) {
+    if (deletesConditionally(tombstone)) {
       remove(at, keys, tombstone::bury);
     } else {
       tombstone.announceExpiringDeletes();
       remove(at, keys, key -> tombstone.deleteSoon(key, deleteLifetime));
     }
+  }
+
+  private boolean deletesConditionally(Tombstone tombstone) throws IOException {
+    String bucket = tombstone.at().bucket();
+    Boolean conditional = deletesConditionally.get(bucket);
+    if (conditional == null) {
+      conditional = tombstone.probeConditionalDelete();
+      deletesConditionally.put(bucket, conditional);
+    }
+    return conditional;
+  }
+
+  @Override
+  public Optional<String> whyDiscardIsUnsafe(String bin) throws IOException {
+    Tombstone tombstone = new Tombstone(bin);
+    return deletesConditionally(tombstone) || tombstone.probeExpiry(deleteLifetime)
+        ? Optional.empty()
+        : Optional.of("its store ignores both If-Match on a delete and the expiry of signatures");
   }
 
   @Override

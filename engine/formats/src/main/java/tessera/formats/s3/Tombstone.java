@@ -30,6 +30,7 @@ record Tombstone(String bin) {
   private static final Duration CLOCK_MARGIN = Duration.ofSeconds(1);
 
   private static final int BAD_REQUEST = 400;
+  private static final int FORBIDDEN = 403;
   private static final int PRECONDITION_FAILED = 412;
   private static final int NOT_IMPLEMENTED = 501;
   private static final String TEXT = "being removed by way of ";
@@ -71,9 +72,7 @@ record Tombstone(String bin) {
 
   /** Whether the store refuses to delete an object that does not meet the condition. */
   boolean probeConditionalDelete() throws IOException {
-    // A copy, since a plain PUT that came late would bring the bin back.
-    S3Key probe = S3Key.of(bin + "/probe");
-    var _ = at().copyTo(probe, Map.of());
+    S3Key probe = makeProbe();
     return probe.send(
         s3 -> {
           try {
@@ -90,6 +89,46 @@ record Tombstone(String bin) {
         });
   }
 
+  /** Whether the store refuses a delete whose signature has expired. */
+  boolean probeExpiry(Duration lifetime) throws IOException {
+    S3Key probe = makeProbe();
+    var expired =
+        new ExpiringRequest(
+            ExpiringRequest.after(probe.head(), lifetime)
+                .from()
+                .minus(lifetime.plus(CLOCK_MARGIN).multipliedBy(2)),
+            lifetime);
+    return probe.send(
+        s3 -> {
+          try {
+            deleteUntil(s3, probe, expired);
+            return false;
+          } catch (S3Exception e) {
+            return switch (e.statusCode()) {
+              case BAD_REQUEST, FORBIDDEN -> true;
+              default -> throw e;
+            };
+          }
+        });
+  }
+
+  /** A copy, since a plain PUT that came late would bring the bin back. */
+  private S3Key makeProbe() throws IOException {
+    S3Key probe = S3Key.of(bin + "/probe");
+    var _ = at().copyTo(probe, Map.of());
+    return probe;
+  }
+
+  private static boolean deleteUntil(S3Client s3, S3Key target, ExpiringRequest expiry) {
+    s3.deleteObject(
+        delete ->
+            delete
+                .bucket(target.bucket())
+                .key(target.key())
+                .overrideConfiguration(request -> request.addPlugin(expiry)));
+    return true;
+  }
+
   /** Goes before {@link #deleteSoon}, and fails once the bin is gone. */
   void announceExpiringDeletes() throws IOException {
     var _ = at().copyTo(announcement(), Map.of());
@@ -98,14 +137,7 @@ record Tombstone(String bin) {
   /** Fails once the bin is gone, and does nothing if it reaches the store too late. */
   void deleteSoon(S3Key target, Duration lifetime) throws IOException {
     ExpiringRequest expiry = ExpiringRequest.after(at().head(), lifetime);
-    target.sendRemoval(
-        s3 ->
-            s3.deleteObject(
-                delete ->
-                    delete
-                        .bucket(target.bucket())
-                        .key(target.key())
-                        .overrideConfiguration(request -> request.addPlugin(expiry))));
+    target.sendRemoval(s3 -> deleteUntil(s3, target, expiry));
   }
 
   /**

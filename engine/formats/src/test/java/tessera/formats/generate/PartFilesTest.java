@@ -9,11 +9,13 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
+import tessera.internal.volume.MountTable;
 
 class PartFilesTest {
   @TempDir Path directory;
@@ -25,6 +27,22 @@ class PartFilesTest {
     write(0, 1);
     assertThat(directory.toFile().list())
         .containsOnly("part-00000-00000.txt", "part-00001-00000.txt");
+  }
+
+  @Test
+  void nothingIsWrittenBelowAMountPointThatIsKnownToBeBare() throws IOException {
+    var mounts =
+        new MountTable("host", List.of(), List.of("nas:/x " + directory + " nfs defaults"));
+    InvocationHandler handler =
+        (_, method, arguments) ->
+            method.getName().equals("mounts") ? mounts : method.invoke(Storage.files(), arguments);
+    Class<?>[] types = {FileStore.class};
+    var store =
+        (FileStore) Proxy.newProxyInstance(FileStore.class.getClassLoader(), types, handler);
+
+    assertThatThrownBy(() -> overwrite(store, directory.resolve("links"), 1, '1'))
+        .hasMessageContaining("has not mounted nas:/x");
+    assertThat(directory).isEmptyDirectory();
   }
 
   @Test

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.formats.s3.FakeS3.answer;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -30,7 +29,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -39,6 +37,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkClientException;
+import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.job.Arguments;
@@ -477,12 +476,20 @@ class S3FilesTest {
 
   /** Such a store has no delete that can be taken back. */
   @Test
-  @Tag("known-bug")
-  void lateDeleteRemovesNothingFromAStoreThatIgnoresExpiryToo() throws Exception {
+  void nothingIsOverwrittenInAStoreThatIgnoresExpiryToo() throws Exception {
+    store.honoursConditions = false;
     store.honoursExpiry = false;
-    deleteLate();
-    assertThrows(
-        AssertionError.class, () -> assertThat(store.objects).containsKey("out/part-00007"));
+    store.objects.put("out/part-00007", CONTENT);
+    Claims claims = new Claims(files, new Claims.Known(Map.of(), List.of()), _ -> {});
+
+    assertThatThrownBy(() -> claims.acquire("s3://bucket/out", true, "job", 1, _ -> {}))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("ignores both If-Match");
+
+    assertThat(store.objects.keySet())
+        .filteredOn(key -> key.startsWith("out/"))
+        .containsOnly("out/part-00007");
+    assertThat(claims.acquire("s3://bucket/new", true, "job", 2, _ -> {})).isNotZero();
   }
 
   /** The first attempt's delete is held up until a second attempt has finished the commit. */

@@ -18,6 +18,7 @@ import tessera.net.cluster.DurableFiles;
  */
 final class DiskId {
   private static final Logger LOG = LoggerFactory.getLogger(DiskId.class);
+  private static final String FILE = "disk-id";
   private static final long CLOCK_STEP_MILLIS = 1000;
 
   private final Path files;
@@ -27,8 +28,12 @@ final class DiskId {
 
   DiskId(Path files) {
     this.files = files;
-    file = files.resolve("disk-id");
+    file = files.resolve(FILE);
     inode = files.resolve("disk-id-inode");
+  }
+
+  static boolean isIn(Path files) {
+    return Files.exists(files.resolve(FILE));
   }
 
   long get() {

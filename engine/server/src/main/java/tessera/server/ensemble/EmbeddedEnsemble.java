@@ -51,6 +51,8 @@ public final class EmbeddedEnsemble implements Ensemble {
   /** Whether the server last stopped before it had read the disk. */
   private boolean unreadable;
 
+  private volatile boolean copiedBeforeUpgrade;
+
   private EmbeddedEnsemble(ClusterDirectory cluster, int id, String listenHost, Path state) {
     this.cluster = cluster;
     this.id = id;
@@ -69,6 +71,7 @@ public final class EmbeddedEnsemble implements Ensemble {
     EmbeddedEnsemble ensemble = new EmbeddedEnsemble(cluster, id, listenHost, state);
     QuorumTls tls = new QuorumTls(cluster.credentials());
     ZooKeeperSettings.apply(tls);
+    ensemble.copiedBeforeUpgrade = EarlierCopy.isIn(state);
     ServiceUtils.setSystemExitProcedure(_ -> ensemble.exitRequested = true);
     Ensemble.startThread("zookeeper", ensemble::supervise, broken);
     if (cluster.ports().size() > 1) {
@@ -161,6 +164,11 @@ public final class EmbeddedEnsemble implements Ensemble {
     Map<String, Long> disks = new TreeMap<>();
     guard.servingDisks().forEach((each, disk) -> disks.put(controllers().get(each), disk));
     return disks;
+  }
+
+  @Override
+  public boolean wasCopiedBeforeUpgrade() {
+    return copiedBeforeUpgrade;
   }
 
   @Override

@@ -88,7 +88,8 @@ class StoredFormatsTest {
   @Test
   void checkpointFilesAreThoseOfEveryRelease() throws IOException {
     describeSegments();
-    SavedFileName name = (SavedFileName) new Specimens(Term.FORMAT).make(SavedFileName.class);
+    SavedFileName any = (SavedFileName) new Specimens(Term.FORMAT).make(SavedFileName.class);
+    SavedFileName name = new SavedFileName(any.checkpoint(), any.writer());
     lines.add("a checkpoint file's name: " + name.fileName());
     lines.add("a key's partition: " + Partitioner.hash().partitionOf(7, 1 << 16));
     assertThat(lines).isEqualTo(Files.readAllLines(FORMATS.resolve("checkpoint-files.txt")));

@@ -1,14 +1,18 @@
 package tessera.core.coordinator.checkpoint;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.TopUp;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.JobSpec;
+import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
 
 /**
@@ -73,6 +77,7 @@ public final class CheckpointState {
   private Optional<Manifest> restoring = Optional.empty();
 
   private Runnable unpinRestoring = () -> {};
+  private final Set<SavedFileName> doubted = new HashSet<>();
   private Optional<Begun> saving = Optional.empty();
   private boolean recording;
   private Optional<TopUp> topUp = Optional.empty();
@@ -99,6 +104,7 @@ public final class CheckpointState {
 
   /** Abandons the checkpoint in flight, unless it is being recorded. */
   public void epochEnded() {
+    doubted.clear();
     endTopUp();
     unpinBase.run();
     saving = Optional.empty();
@@ -191,6 +197,16 @@ public final class CheckpointState {
     return id;
   }
 
+  /** A holder could not say whether it has the file, so no checkpoint is to build on it. */
+  public void doubt(SavedFileName file) {
+    doubted.add(file);
+  }
+
+  /** Tells which files a checkpoint may build on. */
+  public Predicate<Manifest.SavedFile> safeFiles() {
+    return dataset.safeFiles().and(file -> !doubted.contains(file.name()));
+  }
+
   /** The workers have written their files. */
   public void filesDurable(EpochMessage.FilesDurable durable) {
     Begun cut = saving.filter(each -> each.id == durable.checkpoint()).orElseThrow();
@@ -222,10 +238,11 @@ public final class CheckpointState {
     }
     endTopUp();
     saving = Optional.empty();
-    if (!base.files().stream().allMatch(dataset.safeFiles())) {
+    if (!base.files().stream().allMatch(safeFiles())) {
       return Progress.REFUSED;
     }
     recording = true;
+    doubted.clear();
     dataset.record(base);
     unpinBase.run();
     return Progress.RECORDING;

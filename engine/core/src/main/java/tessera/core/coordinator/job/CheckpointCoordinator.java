@@ -258,7 +258,13 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** The workers' files are durable. The checkpoint is saved once the metadata store names them. */
   void filesDurable(EpochMessage.FilesDurable durable) {
     List<Member> members = writers().orElseThrow();
-    durable.missing().forEach(copy -> dataset.missingFrom(members.get(copy.holder()), copy.file()));
+    for (EpochMessage.MissingCopy copy : durable.missing()) {
+      if (copy.looked()) {
+        dataset.missingFrom(members.get(copy.holder()), copy.file());
+      } else if (metadata.job().serves()) {
+        state.doubt(copy.file());
+      }
+    }
     // Reports are gathered in the order of their arrival.
     slowest =
         Optional.of(durable)
@@ -425,7 +431,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
    * of which no member has a copy to look for is written again.
    */
   private void save(long id, Participants epoch, Manifest base) {
-    Predicate<Manifest.SavedFile> isSafe = dataset.safeFiles();
+    Predicate<Manifest.SavedFile> isSafe = state.safeFiles();
     Map<Integer, List<EpochMessage.ExpectedFile>> earlier = Map.of();
     if (metadata.job().serves() && shared.isPresent()) {
       shared.get().lookFor(base.files(), this::advance);
@@ -434,7 +440,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
       Set<String> members = epoch.compaction.members();
       isSafe = isSafe.and(file -> file.copiesAmong(members) > 0);
     }
-    epoch.barrier.save(new EpochMessage.Save(id, epoch.compaction.choose(base, isSafe), earlier));
+    int fork = shared.isPresent() ? dataset.fork() : 0;
+    epoch.barrier.save(
+        new EpochMessage.Save(id, fork, epoch.compaction.choose(base, isSafe), earlier));
   }
 
   /**

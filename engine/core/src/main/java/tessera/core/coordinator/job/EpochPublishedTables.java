@@ -219,6 +219,12 @@ final class EpochPublishedTables {
     if (copied.isPresent()) {
       open.done.accept(copied.get());
       endWriting();
+    } else if (open.topUp.lacksDisks()) {
+      open.scope.fail(
+          new Failure.Expected(
+              "the workers cannot write enough copies of the result (%s); make room there, drain that worker or add another, and resume the job"
+                  .formatted(open.topUp.problem().orElse(""))));
+      endWriting();
     } else if (open.topUp.hasFailed()) {
       open.scope.fail(new IOException(problem().orElse("the new table cannot be read")));
       endWriting();

@@ -2,6 +2,8 @@ package tessera.core.coordinator.job;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -29,7 +31,6 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.TableInfo;
-import tessera.protocol.Volumes;
 
 /**
  * Ends a job: commits its output and its published table, records its final state, and deletes its
@@ -37,7 +38,7 @@ import tessera.protocol.Volumes;
  * loop.
  */
 final class JobCompletion {
-  private static final int MOUNT_PAUSE_TICKS = 2 * Ticks.PER_SECOND;
+  private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
 
   /** The job's checkpoint files, which are kept for as long as it may run again. */
   final Dataset dataset;
@@ -320,48 +321,67 @@ final class JobCompletion {
     metadata.events.add(state.name().toLowerCase(Locale.ROOT), fields);
   }
 
+  /**
+   * A store that is away is waited for as in a round. One that answers, and yet refuses the commit,
+   * fails the job.
+   */
   private void publish(Publication publication) throws IOException {
-    while (true) {
-      awaitVolume();
-      try {
-        output().publishPatiently(publication, scope::sleep);
-        scope.post(() -> stop(JobState.DONE, Optional.empty()));
-        return;
-      } catch (Failure.Expected | IOException e) {
-        if (!lacksVolume()) {
-          throw e;
-        }
+    long begunNanos = scope.nowNanos();
+    do {
+      for (var outage = outage(); outage.isPresent(); outage = outage()) {
+        pauseFor(outage.get(), begunNanos);
       }
-    }
-  }
-
-  private boolean lacksVolume() {
-    try {
-      output().requireMounted(metadata.spec().volumes());
-      return false;
-    } catch (IOException e) {
-      return e instanceof Volumes.MissingException;
-    }
+      scope.post(() -> waitingFor = "");
+    } while (!publishUnlessAway(publication));
+    scope.post(() -> stop(JobState.DONE, Optional.empty()));
   }
 
   /** Without the output's file system, the commit would seem to have been revoked. */
-  private void awaitVolume() {
-    Patience patience = Patience.of(metadata.job().serves(), /* loaded= */ true, false);
-    for (long tick = 0; ; tick += MOUNT_PAUSE_TICKS) {
+  private boolean publishUnlessAway(Publication publication) throws IOException {
+    try {
+      output().publishPatiently(publication, scope::sleep);
+      return true;
+    } catch (Failure.Expected | IOException failure) {
+      if (outage().isPresent()) {
+        return false;
+      }
       try {
-        output().requireMounted(metadata.spec().volumes());
-        scope.post(() -> waitingFor = "");
-        return;
-      } catch (IOException e) {
-        if (tick >= patience.outageTicks()) {
-          throw new Failure.Expected(
-              "cannot finish the commit: %s. Resume the job once its files are there, or else run it again"
-                  .formatted(e.getMessage()));
+        // It may have returned just now.
+        output().publish(publication);
+        return true;
+      } catch (Failure.Expected | IOException | UncheckedIOException _) {
+        if (outage().isEmpty()) {
+          throw failure;
         }
-        scope.post(() -> waitingFor = "waiting for storage: " + e.getMessage());
-        scope.sleep(Ticks.LENGTH.multipliedBy(MOUNT_PAUSE_TICKS));
+        return false;
       }
     }
+  }
+
+  /** Why the output cannot even be looked at, if it cannot. */
+  private Optional<IOException> outage() {
+    try {
+      output().requireMounted(metadata.spec().volumes());
+      var _ = environment.files().describe(output().staging());
+      return Optional.empty();
+    } catch (AccessDeniedException _) {
+      return Optional.empty();
+    } catch (IOException e) {
+      return Optional.of(e);
+    } catch (UncheckedIOException e) {
+      return Optional.ofNullable(e.getCause());
+    }
+  }
+
+  private void pauseFor(IOException outage, long begunNanos) {
+    Patience patience = Patience.of(metadata.job().serves(), /* loaded= */ true, false);
+    if ((scope.nowNanos() - begunNanos) / Ticks.LENGTH.toNanos() >= patience.outageTicks()) {
+      throw new Failure.Expected(
+          "cannot finish the commit: %s. Resume the job once its files are there, or else run it again"
+              .formatted(outage.getMessage()));
+    }
+    scope.post(() -> waitingFor = "waiting for storage: " + outage.getMessage());
+    scope.sleep(OUTAGE_PAUSE);
   }
 
   private OutputDirectory output() {

@@ -151,7 +151,7 @@ public final class StorageCleanup {
   /** On a task. */
   private void removeCheckpoints(DatasetDirectory directory) throws IOException {
     if (!directory.mayLackItsMount()) {
-      directory.remove();
+      directory.removeFor(term.fork());
     } else if (!scope.<Boolean>call(
         removed -> store.removeShared(directory.location(), removed::complete))) {
       throw new IOException("the leader cannot see it, and no worker could remove it");

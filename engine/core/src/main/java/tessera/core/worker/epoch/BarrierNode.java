@@ -67,6 +67,7 @@ final class BarrierNode {
       case Save save ->
           new Save(
               save.checkpoint(),
+              save.fork(),
               tree.within(child, save.rewrites()),
               tree.within(child, save.earlier()));
       default -> message;

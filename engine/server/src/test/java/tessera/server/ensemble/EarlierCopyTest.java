@@ -1,0 +1,37 @@
+package tessera.server.ensemble;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.server.Request;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
+import org.apache.zookeeper.txn.CreateSessionTxn;
+import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EarlierCopyTest {
+  @TempDir Path state;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void stampThatIsYoungerThanTheLastTransactionShowsACopyForGood(boolean younger)
+      throws IOException {
+    Path stamp = Files.createFile(state.resolve("node.properties"));
+    DataDirectory data = new DataDirectory(state);
+    long millis = Files.getLastModifiedTime(stamp).toMillis() + (younger ? -5000 : 5000);
+    try (FileTxnLog log = new FileTxnLog(Files.createDirectories(data.files).toFile())) {
+      var header = new TxnHeader(1, 1, 1, millis, ZooDefs.OpCode.createSession);
+      log.append(new Request(1, 1, header.getType(), header, new CreateSessionTxn(1), 1));
+      log.commit();
+    }
+
+    assertThat(EarlierCopy.isIn(state)).isEqualTo(younger);
+    data.disk.load();
+    assertThat(EarlierCopy.isIn(state)).isEqualTo(younger);
+  }
+}

@@ -1,0 +1,103 @@
+package tessera.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Controller;
+import tessera.api.TableRequest;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Request;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.World;
+
+/** A cluster and a copy of all its disks take turns, and see the same shared storage. */
+class CopiedClusterTest extends ServingCluster {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyDeletesNothingOfItsOriginal(boolean inStore) {
+    serve(inStore);
+    Runnable original = stop();
+    List<String> files = world.shared().filesUnder(Cluster.CHECKPOINTS);
+
+    startAsCopy();
+    update(5);
+    restart();
+    update(5);
+    cancel();
+
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isNotEmpty().isEqualTo(files);
+    startWithoutWorkersDisks(original);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void originalDeletesNothingThatItsCopyHasAcknowledged(boolean inStore) {
+    serve(inStore);
+    Runnable original = stop();
+    startAsCopy();
+    update(1);
+    Runnable copy = stop();
+
+    startWithoutWorkersDisks(original);
+    update(5);
+    cancel();
+
+    startWithoutWorkersDisks(copy);
+    assertThat(get("job")).isEqualTo(100);
+    assertThat(valueOf("job", 2)).isEqualTo(1);
+  }
+
+  private void serve(boolean inStore) {
+    cluster.offer(
+        "job",
+        () ->
+            (tables, _) -> {
+              serveCounts(tables);
+              return Controller::serveForever;
+            });
+    String checkpoints = inStore ? "" : Cluster.CHECKPOINTS;
+    submit(
+        new JobSpec("job", 1, "job", new byte[0], List.of(), World.SHARED, 3, 1, checkpoints, 3, 0)
+            .withStore(inStore ? Cluster.CHECKPOINTS : ""));
+    call("job", new TableRequest.Update(1, 100, new TableRequest.NamedId("first")));
+    world.eventQueue().runFor(5 * SECOND);
+  }
+
+  /** Adds 1 to each of the next keys, so many times. */
+  private void update(int times) {
+    for (int each = 0; each < times * times; each++) {
+      var id = new TableRequest.NamedId("at " + world.eventQueue().now());
+      call("job", new TableRequest.Update(2 + each % times, 1, id));
+    }
+  }
+
+  private void cancel() {
+    ask(new Request.Cancel("job", Optional.empty()));
+    world.eventQueue().runFor(70 * SECOND);
+  }
+
+  /** Returns what puts the records back. */
+  private Runnable stop() {
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    return cluster.ensemble().setAside();
+  }
+
+  private void startAsCopy() {
+    cluster.ensemble().copyDisks();
+    cluster.machines().forEach(cluster::start);
+  }
+
+  private void startWithoutWorkersDisks(Runnable records) {
+    var _ = stop();
+    cluster.workers().forEach(worker -> worker.disk().erase());
+    records.run();
+    cluster.machines().forEach(cluster::start);
+  }
+}
