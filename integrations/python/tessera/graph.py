@@ -79,7 +79,7 @@ class Graph:
 
     def pagerank(self, into: str | Sequence[str] | None = None, seeds: Any = None, **options: Any) -> Graph:
         """
-        :param seeds: a path; a list of ids; a dict from id to weight; or a frame with the column
+        :param seeds: a path; a list of ids, or the result of `top`; a dict from id to weight; or a frame with the column
             ``id``, and perhaps ``weight`` and ``set``. Sets are ranked in one pass, and each gives
             the column INTO_SET. A list ``into`` names those, in the order of the sets' names or numbers
         """
@@ -131,7 +131,7 @@ class Graph:
             if hasattr(input, "to_frame") and hasattr(input, "rename_axis"):
                 input = input.rename_axis("id").to_frame()
             input = _staging.table_by_id(input) if columns is None else _staging.table_of(input)
-            columns = input.column_names if columns is None else list(columns)
+            columns = input.column_names if columns is None else [str(name) for name in columns]
             input = {name: input[name].cast("double") if input[name].type == "bool" else input[name] for name in columns}
         return self.run("graph-load", input=input, columns=columns, **options)
 
@@ -142,16 +142,18 @@ class Graph:
     def top(self, column: str, count: int = 10, columns: Sequence[str] = (), ascending: bool = False) -> Rows:
         """Any number of vertices with the greatest values in a column, with any further ``columns``. NaN comes last."""
         names = [column, *([columns] if isinstance(columns, str) else columns)]
-        with self._exported(names, top=count, ascending=ascending) as table:
+        with self._exported(names, top=count or 1, ascending=ascending) as table:
             rows = sorted((key, *(value if len(names) > 1 else [value])) for key, value in table.scan())
             rows.sort(key=lambda row: (1, 0) if math.isnan(row[1]) else (0, row[1] if ascending else -row[1]))
-            return Rows(rows, ["id", *names], table.info()["columns"])
+            return Rows(rows[:count], ["id", *names], table.info()["columns"])
 
     def to_arrow(self, columns: str | Sequence[str] | None = None) -> Any:
         """The ids and some columns, by default all, as a ``pyarrow.Table`` in no useful order."""
         _arrow.require("pyarrow")
-        with self._exported(columns) as table:
-            return table.to_arrow()
+        names = self.columns if columns is None else columns.split(",") if isinstance(columns, str) else list(columns)
+        with self._exported(names) as table:
+            # The export has renamed those that differ only in case.
+            return table.to_arrow().rename_columns(["id", *(name for name in names if name != "id")])
 
     def to_pandas(self, columns: str | Sequence[str] | None = None) -> Any:
         """The same as a DataFrame."""
@@ -261,6 +263,8 @@ def _named(given: Any) -> list[str]:
 
 def _as_input(ids: Any) -> Any:
     """Makes columns of a list of ids, or of their weights. A path or a frame stays as it is."""
+    if isinstance(ids, Rows):
+        ids = [row[0] for row in ids]
     if isinstance(ids, (list, tuple, AbstractSet, ValuesView, range)):
         return {"id": _id_column(list(ids))}
     if isinstance(ids, dict) and not any(isinstance(each, Iterable) for each in ids.values()):

@@ -71,6 +71,19 @@ class GraphTest(OnCluster):
 
 @unittest.skipUnless(HAS_FRAMES, "needs pyarrow and pandas")
 class FrameTest(OnCluster):
+    def test_odd_names_of_columns_and_results_of_top_are_taken(self):
+        import pandas
+
+        graph = self.cluster.graph("odd").load({"src": [1, 2], "dst": [2, 3]})
+        frame = pandas.DataFrame({"id": [2, 3], 2026: [5.0, 1.0], 2027: [7.0, 8.0]})
+        graph.add_columns(frame, columns=["id", 2026, 2027], into=["A", "a"])
+        self.assertEqual(graph.to_pandas().set_index("id").loc[2].to_dict(), {"A": 5, "a": 7})
+        self.assertEqual(graph.top("A", 0), [])
+        best = graph.top("A", 1)
+        for seeds in best, best.to_pandas()[["id"]]:
+            graph.pagerank(seeds=seeds, publish="odd-ranks")
+            self.assertEqual(self.cluster.table("odd-ranks").get(1), 0)
+
     def test_frames_go_in_as_links_columns_and_seeds(self):
         import pandas
 

@@ -352,6 +352,19 @@ public record GraphInput(
                     files.maxBadRecords()));
   }
 
+  /** For the engine: with {@code --normalize} if the graph's names are all normal. */
+  public GraphInput normalizingIf(boolean normal) {
+    LinkRules.Reading given = edgeOptions.links().reading();
+    var reading =
+        new LinkRules.Reading(
+            given.where(), given.normalize() || normal, given.latestBy(), given.redirects());
+    return with(
+        undirected,
+        weighted,
+        use,
+        edgeOptions.withLinks(new LinkRules(reading, edgeOptions.links().shaping())));
+  }
+
   /** For the engine: without the rules for records, as for the rows of a saved graph. */
   public GraphInput alreadyRead() {
     return with(

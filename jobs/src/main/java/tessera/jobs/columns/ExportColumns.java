@@ -1,7 +1,7 @@
 package tessera.jobs.columns;
 
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
@@ -36,8 +36,7 @@ public final class ExportColumns implements Job {
             .filter(all -> !all.equals("id"))
             .map(all -> List.of(all.split(",", -1)))
             .orElse(List.of());
-    if (names.stream().map(name -> name.toLowerCase(Locale.ROOT)).distinct().count()
-        < names.size()) {
+    if (names.stream().distinct().count() < names.size()) {
       throw new BadInputException("--columns names a column twice: " + String.join(",", names));
     }
     List<GraphColumn> columns =
@@ -46,7 +45,7 @@ public final class ExportColumns implements Job {
         tables.output(
             Stream.concat(
                     Stream.of(Column.id("id")),
-                    names.stream().map(name -> new Column(name, Column.Type.ANY)))
+                    outputNames(names).stream().map(name -> new Column(name, Column.Type.ANY)))
                 .toList());
     options.describe(
         "--top", "Only so many vertices, with the greatest values in the first column.");
@@ -72,6 +71,20 @@ public final class ExportColumns implements Job {
                     partition.of(output)));
     return controller ->
         controller.pass(write, top.map(some -> some.findLast(controller)).orElse(Top.Key.LAST));
+  }
+
+  /** An output's names must differ in more than case, as Spark's must. So A,a becomes A,a_. */
+  private static List<String> outputNames(List<String> columns) {
+    List<String> names = new ArrayList<>();
+    for (String column : columns) {
+      String name = column;
+      while (names.stream().anyMatch(name::equalsIgnoreCase)
+          || (!name.equals(column) && columns.contains(name))) {
+        name += "_";
+      }
+      names.add(name);
+    }
+    return names;
   }
 
   private static void write(

@@ -1,11 +1,13 @@
 package tessera.jobs.columns;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.ByteSlice;
 import tessera.api.Fields;
@@ -16,6 +18,7 @@ import tessera.api.LongTable;
 import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
+import tessera.api.Partition;
 import tessera.api.Program;
 import tessera.api.Records;
 import tessera.api.Tables;
@@ -26,9 +29,26 @@ import tessera.graph.VertexIds;
 /** Saves columns of a kept graph from files, whose records are an id and some numbers. */
 public final class LoadColumns implements Job {
   private static final int BATCH = 1 << 14;
+  private static final int BYTE_ORDER_MARK_BYTES = 3;
 
-  /** A record. Its values are doubles, as their bits. */
+  /** A record. Its values are doubles, as their bits. A header has none. */
   private record Entry(byte[] id, long[] values) {}
+
+  /** A record of a vertex, which had so many records when the pass began. */
+  private record Match(Entry entry, long vertex, long records) {
+    void add(
+        int sign,
+        Partition partition,
+        LongTable marks,
+        List<LongTable> values,
+        LongAggregate matched) {
+      partition.update(matched, sign);
+      partition.of(marks).update(vertex, sign);
+      for (int column = 0; column < values.size(); column++) {
+        partition.of(values.get(column)).update(vertex, sign * entry.values[column]);
+      }
+    }
+  }
 
   @Override
   public Program declare(Tables tables, Options options) {
@@ -42,14 +62,16 @@ public final class LoadColumns implements Job {
       throw new BadInputException(
           "--columns: expected the column of ids, and then those to load, as id,spam");
     }
-    boolean byPosition = files.columns().stream().anyMatch(name -> name.matches("[0-9]+"));
+    boolean byPosition = isByPosition(files.columns());
     List<String> names =
         options
             .optionalText("--into")
             .map(all -> List.of(all.split(",", -1)))
             .orElse(byPosition ? List.of() : files.columns().subList(1, files.columns().size()));
     if (names.size() != files.columns().size() - 1) {
-      throw new BadInputException("--into needs a name for each of --columns after the first");
+      throw new BadInputException(
+          "--into needs a name for each of --columns after the first"
+              + (byPosition ? ", since a graph's column cannot be named by a number" : ""));
     }
     long fallback =
         Double.doubleToLongBits(
@@ -66,7 +88,7 @@ public final class LoadColumns implements Job {
             tables,
             "records",
             Records.columns(
-                named, files.columns(), fields -> parse(fields, names.size(), fallback)));
+                named, files.columns(), fields -> parse(fields, files.columns(), fallback)));
     // A vertex has 1 here, and 1 more for each of its records.
     LongTable marks = tables.longs("marks", graph.vertices(), Merge.sum());
     List<LongTable> values =
@@ -84,31 +106,16 @@ public final class LoadColumns implements Job {
     var send =
         tables.kernel(
             "send",
-            partition -> {
-              List<Entry> batch = new ArrayList<>();
-              Runnable flush =
-                  () -> {
-                    partition.update(read, batch.size());
-                    partition.update(
-                        matched,
-                        send(
-                            batch,
-                            partition.of(graph).ids(),
-                            partition.of(marks),
-                            values.stream().map(partition::of).toList()));
-                    batch.clear();
-                  };
-              partition
-                  .of(entries)
-                  .forEach(
-                      entry -> {
-                        batch.add(entry);
-                        if (batch.size() == BATCH) {
-                          flush.run();
-                        }
-                      });
-              flush.run();
-            });
+            partition ->
+                partition.update(
+                    read,
+                    match(
+                        partition.of(entries),
+                        partition.of(graph).ids(),
+                        partition.of(marks),
+                        found ->
+                            found.forEach(
+                                each -> each.add(1, partition, marks, values, matched)))));
     var write =
         tables.kernel(
             "write",
@@ -134,24 +141,64 @@ public final class LoadColumns implements Job {
                       });
             });
 
+    LongAggregate contested = tables.longAggregate("contested", Merge.sum());
+    var countContested =
+        tables.kernel(
+            "count-contested",
+            partition ->
+                partition
+                    .of(marks)
+                    .forEach((_, count) -> partition.update(contested, count > 2 ? 1 : 0)));
+    // In a normalized graph several spellings name one page. Only its own then counts.
+    var withdraw =
+        tables.kernel(
+            "withdraw",
+            partition -> {
+              VertexIds ids = partition.of(graph).ids();
+              var _ =
+                  match(
+                      partition.of(entries),
+                      ids,
+                      partition.of(marks),
+                      found ->
+                          otherSpellings(found, ids)
+                              .forEach(each -> each.add(-1, partition, marks, values, matched)));
+            });
     return controller -> {
       controller.pass(mark);
       controller.pass(send);
-      long unknown = controller.get(read) - controller.get(matched);
-      if (unknown > 0 && controller.get(matched) == 0) {
+      long all = controller.get(read);
+      long unknown = all - controller.get(matched);
+      controller.pass(countContested);
+      if (controller.get(contested) > 0) {
+        controller.pass(withdraw);
+        unknown -= controller.get(matched);
+      }
+      if (unknown > 0 && unknown == all) {
         throw new BadInputException(
             "none of the %d ids in %s is a vertex of the graph".formatted(unknown, files.name()));
       } else if (unknown > 0) {
         controller.note(
-            "Left out %d of %d records, whose ids are not in the graph"
-                .formatted(unknown, controller.get(read)));
+            "Left out %d of %d records, whose ids are not in the graph".formatted(unknown, all));
       }
       controller.pass(write);
     };
   }
 
-  private static Entry parse(Fields fields, int count, long fallback) {
-    long[] values = new long[count];
+  private static boolean isHeader(Fields fields, List<String> columns) {
+    return fields.position() <= BYTE_ORDER_MARK_BYTES
+        && !isByPosition(columns)
+        && IntStream.range(0, columns.size())
+            .allMatch(
+                at -> !fields.isNull(at) && fields.getString(at).equalsIgnoreCase(columns.get(at)));
+  }
+
+  private static boolean isByPosition(List<String> columns) {
+    return columns.stream().anyMatch(name -> name.matches("[0-9]+"));
+  }
+
+  private static Entry parse(Fields fields, List<String> columns, long fallback) {
+    long[] values = new long[isHeader(fields, columns) ? 0 : columns.size() - 1];
     Arrays.setAll(
         values,
         at -> fields.isNull(at + 1) ? fallback : Double.doubleToLongBits(fields.getDouble(at + 1)));
@@ -160,22 +207,55 @@ public final class LoadColumns implements Job {
         Arrays.copyOfRange(id.array(), id.offset(), id.offset() + id.length()), values);
   }
 
-  /** Returns how many of the ids are vertices. */
-  private static long send(
-      List<Entry> entries, VertexIds ids, LongTable.View marks, List<LongTable.View> values) {
+  /** Hands over the records whose ids are vertices, in batches. Returns how many it has read. */
+  private static long match(
+      Records.View<Entry> entries,
+      VertexIds ids,
+      LongTable.View marks,
+      Consumer<List<Match>> visitor) {
+    List<Entry> batch = new ArrayList<>();
+    long[] read = {0};
+    Runnable flush =
+        () -> {
+          read[0] += batch.size();
+          visitor.accept(matchesOf(batch, ids, marks));
+          batch.clear();
+        };
+    entries.forEach(
+        entry -> {
+          if (entry.values.length > 0) {
+            batch.add(entry);
+          }
+          if (batch.size() == BATCH) {
+            flush.run();
+          }
+        });
+    flush.run();
+    return read[0];
+  }
+
+  private static List<Match> matchesOf(List<Entry> entries, VertexIds ids, LongTable.View marks) {
     List<OptionalLong> numbers = ids.parseAll(entries.stream().map(Entry::id).toList());
     int[] known =
         IntStream.range(0, entries.size()).filter(at -> numbers.get(at).isPresent()).toArray();
     long[] vertices = IntStream.of(known).mapToLong(at -> numbers.get(at).orElseThrow()).toArray();
     long[] marked = marks.fetch(vertices).await();
-    for (int at = 0; at < known.length; at++) {
-      if (marked[at] > 0) {
-        marks.update(vertices[at], 1);
-        for (int column = 0; column < values.size(); column++) {
-          values.get(column).update(vertices[at], entries.get(known[at]).values[column]);
-        }
-      }
-    }
-    return LongStream.of(marked).sum();
+    return IntStream.range(0, known.length)
+        .filter(at -> marked[at] > 0)
+        .mapToObj(at -> new Match(entries.get(known[at]), vertices[at], marked[at] - 1))
+        .toList();
+  }
+
+  /** The records that compete for a page, and do not spell its URL as the graph does. */
+  private static Stream<Match> otherSpellings(List<Match> all, VertexIds ids) {
+    List<Match> rivals = all.stream().filter(each -> each.records > 1).toList();
+    ids.prefetch(rivals.stream().mapToLong(Match::vertex).toArray(), rivals.size());
+    return rivals.stream()
+        .filter(
+            each -> {
+              String page = ids.format(each.vertex);
+              return page.contains("://")
+                  && !page.equals(new String(each.entry.id, StandardCharsets.UTF_8));
+            });
   }
 }

@@ -406,4 +406,67 @@ class KeptGraphsTest {
       return controller -> controller.pass(write);
     }
   }
+
+  private void keepNormalized(String destination) {
+    graphs.write("log", "HTTP://A.example http://b.example\nhttp://b.example http://c.example\n");
+    graphs.run("import --input log --normalize " + destination);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--keep web, --graph web, --keep next, --graph next",
+    "--output web, --input web, --output next, --input next"
+  })
+  void normalizedGraphTakesAnySpellingOfItsPages(
+      String first, String ofFirst, String second, String ofSecond) {
+    keepNormalized(first);
+    graphs.write("changes", "http://B.example:80 http://D.example#top\n");
+    graphs.write("list", "HTTP://A.example\n");
+    graphs.run("import %s --changes changes %s".formatted(ofFirst, second));
+
+    for (String option : List.of("", " --normalize")) {
+      assertThat(graphs.outputOf("pagerank --removed list " + ofSecond + option))
+          .containsOnlyKeys("http://b.example/", "http://d.example/");
+      assertThat(graphs.outputOf("pagerank --seeds list " + ofSecond + option)).hasSize(3);
+      assertThat(graphs.outputOf("bfs --source http://B.example " + ofSecond + option))
+          .containsEntry("http://d.example/", "1");
+    }
+  }
+
+  @Test
+  void removedPagesOfAnotherGraphAreNormalizedOnlyOnRequest() {
+    graphs.write("log", "http://a/ http://b/\nhttp://b/ http://c/\n");
+    graphs.write("list", "HTTP://A\n");
+    graphs.run("import --input log --ids text --keep web");
+
+    assertThat(graphs.outputOf("pagerank --graph web --removed list")).hasSize(3);
+    assertThat(graphs.outputOf("pagerank --graph web --removed list --normalize")).hasSize(2);
+  }
+
+  @Test
+  void loadedValueGoesToThePageOfAnySpellingAndTheNormalOneWins() {
+    keepNormalized("--keep web");
+    graphs.write("spam", "HTTP://A.example 1\nhttp://b.example/ 2\nhttp://b.example/#x 3\n");
+    graphs.run("load --graph web --input spam --columns id,spam");
+
+    assertThat(graphs.export("spam").values()).containsExactly("1.0", "2.0", "0.0");
+  }
+
+  @Test
+  void columnsThatDifferInCaseAreExportedTogether() {
+    keep(false);
+    graphs.write("values", "10 1 2\n");
+    graphs.run("load --graph web --input values --columns 0,1,2 --into A,a");
+
+    assertThat(graphs.export("A,a")).containsEntry("10", "1.0 2.0");
+  }
+
+  @Test
+  void headerThatRepeatsTheColumnsNeedsNoOption() {
+    keep(false);
+    graphs.write("values.csv", "id,spam\n10,0.5\n");
+    graphs.run("load --graph web --input values.csv --columns id,spam");
+
+    assertThat(graphs.export("spam")).containsEntry("10", "0.5");
+  }
 }

@@ -7,6 +7,8 @@ import java.util.List;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Partitioner;
+import tessera.core.spi.FileStore;
+import tessera.internal.volume.Mounts;
 import tessera.protocol.Fault;
 import tessera.protocol.Placement;
 import tessera.protocol.Since;
@@ -37,6 +39,26 @@ public final class Scan {
      * must give the same splits while the files are unchanged.
      */
     List<List<Split>> split(long splitBytes) throws IOException;
+
+    /** See {@link Scan#changeTimesOf}. */
+    default long changeTimes(List<Split> splits) throws IOException {
+      return 0;
+    }
+
+    /** The same splits, whose files are watched in this store during their first read. */
+    static Source watched(FileStore store, Source files) {
+      return new Source() {
+        @Override
+        public List<List<Split>> split(long splitBytes) throws IOException {
+          return files.split(splitBytes);
+        }
+
+        @Override
+        public long changeTimes(List<Split> splits) throws IOException {
+          return changeTimesOf(splits, store);
+        }
+      };
+    }
   }
 
   /**
@@ -53,12 +75,14 @@ public final class Scan {
     }
   }
 
+  private final Source source;
   private final long splitBytes;
   private final List<Split> splits = new ArrayList<>();
   private final List<Integer> inputOfSplit = new ArrayList<>();
   private final long[] checksums;
 
   private Scan(Source source, long splitBytes) throws IOException {
+    this.source = source;
     this.splitBytes = splitBytes;
     List<List<Split>> inputs = source.split(splitBytes);
     for (int input = 0; input < inputs.size(); input++) {
@@ -141,6 +165,33 @@ public final class Scan {
       hash += split.end() - split.start();
     }
     return hash;
+  }
+
+  /**
+   * A hash of the ctimes of those local files that are not read at one go. Every edit moves a
+   * ctime, even one that keeps size and modification time. So do {@code chmod} and a new hard link,
+   * so a difference is only a reason to compare the contents.
+   */
+  public static long changeTimesOf(List<Split> splits, FileStore store) throws IOException {
+    List<String> paths =
+        splits.stream()
+            .filter(split -> split.start() > 0 || split.end() >= MIN_SPLIT_BYTES)
+            .map(Split::location)
+            .distinct()
+            .map(location -> location.replaceFirst("^file:", ""))
+            .filter(path -> path.startsWith("/"))
+            .toList();
+    if (paths.isEmpty()) {
+      return 0;
+    }
+    Mounts mounts = store.mounts();
+    return store.askEach(paths, mounts::changeTimeOf).stream()
+        .reduce(0L, (hash, time) -> Partitioner.mix(hash + time));
+  }
+
+  /** Its files' {@link #changeTimesOf}, as they are now. */
+  public long changeTimes() throws IOException {
+    return source.changeTimes(splits);
   }
 
   /** Those of all the inputs, in order. A split's number is its position here. */

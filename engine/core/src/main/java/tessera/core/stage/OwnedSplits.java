@@ -151,11 +151,7 @@ public final class OwnedSplits<T> {
             "contents",
             splits.stage().identity(),
             ScanStage.Found.class,
-            () -> {
-              splits.noteHeld();
-              place(stages, splits, partitions);
-              return splits.collect();
-            });
+            () -> splits.read(stage -> place(stages, stage, partitions)));
     own(steps, stages, splits.verifiedBy(found.fingerprint()), partitions, description);
     return new Settled(
         new Layout(found.fingerprint(), partitions, description),
@@ -247,14 +243,13 @@ public final class OwnedSplits<T> {
     return ScanStage.again(stages, KIND, command, scan, scan.fingerprint());
   }
 
-  private static void place(Stages stages, ScanStage splits, int[] partitions) {
-    stages.place(
-        splits.stage().withoutCopies(), split -> stages.placement().ownerOf(partitions[split]));
+  private static void place(Stages stages, Stage splits, int[] partitions) {
+    stages.place(splits.withoutCopies(), split -> stages.placement().ownerOf(partitions[split]));
   }
 
   private static void own(
       Steps steps, Stages stages, ScanStage splits, int[] partitions, byte[] description) {
-    place(stages, splits, partitions);
+    place(stages, splits.stage(), partitions);
     steps.run(
         encode(new Command.Own(splits.stage().identity(), partitions, description)), Map.of());
   }

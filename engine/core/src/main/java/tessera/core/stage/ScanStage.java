@@ -209,7 +209,7 @@ public final class ScanStage {
   }
 
   /** Tells the user how much of an interrupted load is left. */
-  void noteHeld() {
+  private void noteHeld() {
     int[] holders = stages.holders(stage);
     int held =
         IntStream.range(0, holders.length)
@@ -222,13 +222,32 @@ public final class ScanStage {
   }
 
   /** Has every split read, and tells of its bad records. It belongs in a decision. */
-  public Found read() {
-    noteHeld();
-    return collect();
+  public Found read() throws IOException {
+    return read(_ -> {});
   }
 
-  /** The same without the note. */
-  Found collect() {
+  /**
+   * The same, where {@code place} runs a stage's tasks on certain workers. If a file may have been
+   * edited meanwhile, all is read once more, and must have the same checksums.
+   */
+  Found read(Consumer<Stage> place) throws IOException {
+    long now = scan.changeTimes();
+    long before =
+        now == 0 ? 0 : stages.decide("change times", stage.identity(), Long.class, () -> now);
+    noteHeld();
+    place.accept(stage);
+    Found found = collect();
+    long after = scan.changeTimes();
+    if (after != before) {
+      Stage comparison = verifiedBy(found.fingerprint).stage.identifiedBy(after).withoutCopies();
+      place.accept(comparison);
+      stages.require(comparison);
+      stages.drop(comparison);
+    }
+    return found;
+  }
+
+  private Found collect() {
     long[] checksums = new long[scan.splits().size()];
     List<byte[]> reports = new ArrayList<>();
     List<byte[]> summaries = new ArrayList<>();

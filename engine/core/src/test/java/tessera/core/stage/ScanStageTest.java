@@ -63,6 +63,31 @@ class ScanStageTest {
     assertThat(Arrays.copyOf(stages.holders(scan.stage()), 30)).containsOnly(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fileWhoseChangeTimeMovesDuringTheFirstReadIsCompared(boolean edited) throws IOException {
+    Scan.Source touched =
+        new Scan.Source() {
+          @Override
+          public List<List<Split>> split(long splitBytes) {
+            return List.of(splits(4, _ -> List.of()));
+          }
+
+          @Override
+          public long changeTimes(List<Split> splits) {
+            checksum += edited ? read.size() : 0;
+            return read.isEmpty() ? 1 : 2;
+          }
+        };
+    ScanStage scan = ScanStage.first(epoch(2), KIND, COMMAND, touched);
+
+    if (edited) {
+      assertThatThrownBy(scan::read).hasMessageContaining("the input changed");
+    } else {
+      assertThat(scan.read().reports()).hasSize(4);
+    }
+  }
+
   @Test
   void manySplitsAreReadByFewTasksOfAdjacentOnes() throws IOException {
     ScanStage scan = first(epoch(2), splits(6400, _ -> List.of()));

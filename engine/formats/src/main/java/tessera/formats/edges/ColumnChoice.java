@@ -27,6 +27,9 @@ record ColumnChoice(
     boolean textIds,
     EdgeOptions options,
     InputRules rules) {
+  static final String IDS_ARE_NUMBERS =
+      "the graph's ids are numbers, so these must be too, unless its links are read with --ids text";
+
   /** How a line without a header is described in an error. */
   static String layout(Columns kind) {
     return switch (kind) {
@@ -361,7 +364,12 @@ record ColumnChoice(
                 : options.links().reading().columns().isEmpty()
                     ? "booleans"
                     : "booleans, numbers, strings or times";
-    String advice = text ? "--ids text reads strings as ids" : "--columns chooses another";
+    String advice =
+        !text
+            ? "--columns chooses another"
+            : kind.areEdges() || kind == Columns.VERTICES || !isId
+                ? "--ids text reads strings as ids"
+                : IDS_ARE_NUMBERS;
     throw refusal(
         "expected %s in the column \"%s\", found %s; %s"
             .formatted(expected, schema.nameOf(column), schema, advice));

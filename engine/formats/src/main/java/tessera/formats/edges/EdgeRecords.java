@@ -399,7 +399,7 @@ abstract sealed class EdgeRecords implements RecordSink {
       advice.add(
           kind.areEdges() || kind == Columns.VERTICES
               ? "if the ids are not numbers, add --ids text"
-              : "the graph's ids are numbers, so these must be too, unless its links are read with --ids text");
+              : ColumnChoice.IDS_ARE_NUMBERS);
     }
     if (kind.areEdges() && split.settings().columns().isEmpty() && values.length > 2) {
       advice.add("if there are other columns, choose source, target and weight with --columns");

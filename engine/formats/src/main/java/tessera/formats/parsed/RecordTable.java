@@ -88,7 +88,11 @@ public final class RecordTable<T> implements KernelInput {
       OwnedSplits.reload(steps, source, Layout.decode(recorded.get().layout()), input().name());
       return recorded.get();
     }
-    Scan scan = Scan.list(source, steps.placement().partitions(), MIN_SPLIT_BYTES);
+    Scan scan =
+        Scan.list(
+            Scan.Source.watched(files.files(), source),
+            steps.placement().partitions(),
+            MIN_SPLIT_BYTES);
     if (!files.files().rules().isEarlier()) {
       ParsingSink<T> sink = new ParsingSink<>(records.source(), () -> {}, _ -> {});
       FormatOption.requireUsed(input(), scan.splits(), split -> files.kindOf(split, sink));

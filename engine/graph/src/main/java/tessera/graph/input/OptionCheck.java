@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
@@ -40,12 +41,22 @@ public final class OptionCheck {
   private static final long LARGE_BYTES = 1L << 30;
 
   private final GraphInput input;
+  private final Predicate<SavedGraph> isNormal;
   private final FileStore store;
   private final Consumer<String> notes;
   private final Steps steps;
   private boolean done;
 
-  public OptionCheck(GraphInput input, FileStore store, Consumer<String> notes, Steps steps) {
+  /**
+   * @param isNormal whether a graph was imported with {@code --normalize}
+   */
+  public OptionCheck(
+      GraphInput input,
+      Predicate<SavedGraph> isNormal,
+      FileStore store,
+      Consumer<String> notes,
+      Steps steps) {
+    this.isNormal = isNormal;
     this.steps = steps;
     this.input = input;
     this.store = store;
@@ -90,6 +101,12 @@ public final class OptionCheck {
             vertices,
             unused,
             new EdgeSurvey(records, input.edgeOptions(), Columns.VERTICES, textIds)));
+    if (savedNames
+        && (input.changes().removed().isPresent()
+            || !vertices.isEmpty()
+            || isNormal.test(saved.get()))) {
+      unused.remove(FormatOption.NORMALIZE);
+    }
     // The options may be for changes, of which a night may have none.
     boolean mayBeForChanges = changes.isEmpty() && !input.changes().paths().isEmpty();
     if (!unused.isEmpty() && !mayBeForChanges) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tessera.api.FileInput;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
@@ -108,8 +109,10 @@ public record GraphFiles(
    * For a job's first load. The first listing then refuses options that apply to none of the files,
    * and says which columns are read.
    */
-  public GraphFiles checkedAgainst(GraphInput input, Consumer<String> notes, Steps steps) {
-    Optional<OptionCheck> first = Optional.of(new OptionCheck(input, store, notes, steps));
+  public GraphFiles checkedAgainst(
+      GraphInput input, Predicate<SavedGraph> isNormal, Consumer<String> notes, Steps steps) {
+    Optional<OptionCheck> first =
+        Optional.of(new OptionCheck(input, isNormal, store, notes, steps));
     return new GraphFiles(edges, vertices, changes, reader, store, manifest, first, redirects);
   }
 
@@ -174,6 +177,11 @@ public record GraphFiles(
       check.get().once(saved, inputs.get(EDGES), changed, inputs.get(VERTICES));
     }
     return inputs;
+  }
+
+  @Override
+  public long changeTimes(List<Split> splits) throws IOException {
+    return Scan.changeTimesOf(splits, store);
   }
 
   private List<Split> split(FileInput input, long splitBytes) throws IOException {

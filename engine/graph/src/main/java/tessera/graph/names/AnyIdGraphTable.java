@@ -109,7 +109,7 @@ public final class AnyIdGraphTable implements KernelInput {
         READ_LIST,
         /* weighted= */ false,
         /* numbered= */ true,
-        _ -> (split, writer, task) -> readList(split, writer, task.thread()));
+        (_, _) -> (split, writer, task) -> readList(split, writer, task.thread()));
     namedRows = new NamedRows(input, filesOf(input), localFiles, "");
     namedRows.define(runner, edges::rowOutput);
     groups = new Groups(input, filesOf(input.asSaved()), localFiles);
@@ -225,7 +225,10 @@ public final class AnyIdGraphTable implements KernelInput {
         names.speller(
             run.thread(),
             request -> KernelInput.request(graph, request.length).put(request).array());
-    ListedIds listed = new ListedIds(graph.input().under(store.rules()), store);
+    ListedIds listed =
+        new ListedIds(
+            graph.input().under(store.rules()).normalizingIf(speller.dictionary.layout.normal()),
+            store);
     return new TextIds(speller, edges.keysOf(run.partition()), run, listed);
   }
 
@@ -298,7 +301,11 @@ public final class AnyIdGraphTable implements KernelInput {
       files =
           before.isEmpty()
               ? filesOf(input)
-                  .checkedAgainst(input, stages.isResumed() ? _ -> {} : steps::note, steps)
+                  .checkedAgainst(
+                      input,
+                      saved -> SavedNames.of(saved.manifest()).normal(),
+                      stages.isResumed() ? _ -> {} : steps::note,
+                      steps)
               : filesOf(input);
     }
 
@@ -366,7 +373,9 @@ public final class AnyIdGraphTable implements KernelInput {
           loaded.counts().getOrDefault("vertices", 0L) != scan.numbering.keys()
               || !input.changes().locations().isEmpty();
       announce(
-          scan.numbering, scan, Optional.of(location).filter(_ -> doubtful && before.isEmpty()));
+          scan.numbering.locate(false),
+          scan,
+          Optional.of(location).filter(_ -> doubtful && before.isEmpty()));
       return loaded;
     }
 
@@ -379,7 +388,12 @@ public final class AnyIdGraphTable implements KernelInput {
         // Columns are read through it, also in an epoch that has read no rows.
         rows.distributeShifts(stages);
       }
-      announce(rows.names.numbering, rows.names, Optional.empty());
+      boolean normal =
+          input.edgeOptions().grouping().isEmpty()
+              && (saved.blocks().isEmpty()
+                  ? input.edgeOptions().links().reading().normalize()
+                  : saved.normal());
+      announce(rows.names.numbering.locate(normal), rows.names, Optional.empty());
       return loaded;
     }
 
@@ -388,7 +402,7 @@ public final class AnyIdGraphTable implements KernelInput {
       NamedRows.Numbered pages = grouping.pages.number(stages, saved, recordedNames(Kind.GROUPS));
       Groups.Numbered rows = grouping.new Numbered(stages, pages);
       Loaded loaded = loadEdges(Kind.GROUPS, Optional.of(pages.names), rows);
-      announce(rows.numbering, pages.names, Optional.empty());
+      announce(rows.numbering.locate(false), pages.names, Optional.empty());
       return loaded;
     }
 
@@ -413,9 +427,8 @@ public final class AnyIdGraphTable implements KernelInput {
     }
 
     /** What was read is kept only to spare a recovery the parsing, so it yields to a full disk. */
-    private void announce(Numbering numbering, NameScan read, Optional<String> checked)
-        throws IOException {
-      if (WorkerNames.announce(steps.tagged(NAMES_STEP), numbering.locate(), checked)) {
+    private void announce(Dictionary.Layout layout, NameScan read, Optional<String> checked) {
+      if (WorkerNames.announce(steps.tagged(NAMES_STEP), layout, checked)) {
         read.drop();
       }
     }

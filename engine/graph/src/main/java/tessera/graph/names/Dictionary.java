@@ -27,8 +27,15 @@ final class Dictionary {
    * @param stage the identity of their {@link MergeBuckets}
    * @param firstIds no id in each is less
    * @param numbered whether the keys are {@link SortKeys#numbered}, so that their numbers are ids
+   * @param normal see {@link SavedNames#normal}
    */
-  record Layout(long stage, Buckets buckets, long[] firstIds, int[] holders, boolean numbered) {
+  record Layout(
+      long stage,
+      Buckets buckets,
+      long[] firstIds,
+      int[] holders,
+      boolean numbered,
+      boolean normal) {
     /** Of several that begin with the same id, all but the last are empty. */
     int bucketOf(long id) {
       return Bits.firstAbove(firstIds, 0, firstIds.length, id) - 1;

@@ -89,7 +89,12 @@ public record LoadResults(AnyIdGraphTable table) {
                   bucket -> (int) ((long) bucket * steps.placement().workers() / holders.length));
               var layout =
                   new Dictionary.Layout(
-                      old.stage(), old.buckets(), old.firstIds(), holders, old.numbered());
+                      old.stage(),
+                      old.buckets(),
+                      old.firstIds(),
+                      holders,
+                      old.numbered(),
+                      old.normal());
               WorkerNames.announce(
                   steps.tagged(AnyIdGraphTable.NAMES_STEP), layout, Optional.empty());
             });

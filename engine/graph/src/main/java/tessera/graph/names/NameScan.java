@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.Scan;
@@ -36,12 +37,17 @@ final class NameScan implements Numbering.Source {
     default void expect(SplitRead next) {}
   }
 
+  /**
+   * @param normal whether the saved names are, so that the others must be normalized too
+   */
+  private record Command(RunSizes sizes, boolean normal) {}
+
   private final Stages stages;
   private final String kind;
   private final Scan.Source files;
   private final String location;
   private final LinkRules.Reading rules;
-  private final RunSizes sizes;
+  private final byte[] scanCommand;
   private @Nullable ScanStage scan;
   private @Nullable List<byte[]> summaries;
 
@@ -67,7 +73,8 @@ final class NameScan implements Numbering.Source {
     this.files = files;
     this.rules = rules;
     location = command.location();
-    sizes = RunSizes.decide(stages);
+    RunSizes sizes = RunSizes.decide(stages);
+    scanCommand = Wire.encode(Command.class, new Command(sizes, saved.normal()));
     recorded = before.isPresent() ? before.get() : readFirst(saved);
     if (recorded.savedNames != saved.fingerprint()) {
       throw Scan.changed(location);
@@ -80,18 +87,20 @@ final class NameScan implements Numbering.Source {
    * On a worker: defines the stage.
    *
    * @param numbered whether the parser gives {@link SortKeys#numbered} keys
+   * @param parsers is told whether the saved names are {@linkplain SavedNames#normal normal}
    */
   static void define(
       StageRunner runner,
       String kind,
       boolean weighted,
       boolean numbered,
-      Function<Placement.Machine, Parser> parsers) {
+      BiFunction<Placement.Machine, Boolean, Parser> parsers) {
     runner.define(
         kind,
         (command, machine) -> {
-          RunSizes sizes = Wire.decode(RunSizes.class, command);
-          Parser parser = parsers.apply(machine);
+          Command given = Wire.decode(Command.class, command);
+          RunSizes sizes = given.sizes;
+          Parser parser = parsers.apply(machine, given.normal);
           Queue<Chunk> idle = new ConcurrentLinkedQueue<>();
           Function<Task, ScanStage.Reader> readers =
               task -> {
@@ -136,8 +145,7 @@ final class NameScan implements Numbering.Source {
 
   private Recorded readFirst(SavedNames saved) throws IOException {
     ScanStage first =
-        FirstPass.before(
-            ScanStage.first(stages, kind, Wire.encode(RunSizes.class, sizes), files), kind, rules);
+        FirstPass.before(ScanStage.first(stages, kind, scanCommand, files), kind, rules);
     long key = Stage.hash(first.stage().identity(), saved.fingerprint());
     Recorded settled =
         stages.decide(
@@ -165,9 +173,7 @@ final class NameScan implements Numbering.Source {
 
   private ScanStage listed() throws IOException {
     if (scan == null) {
-      scan =
-          ScanStage.again(
-              stages, kind, Wire.encode(RunSizes.class, sizes), files, recorded.splits, location);
+      scan = ScanStage.again(stages, kind, scanCommand, files, recorded.splits, location);
       scan = FirstPass.before(scan, kind, rules);
     }
     return scan;

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.Keys;
 import tessera.core.input.LocalFiles;
+import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
 import tessera.core.stage.Block;
@@ -20,6 +21,7 @@ import tessera.core.stage.Stages;
 import tessera.core.stage.Task;
 import tessera.core.stage.Work;
 import tessera.core.step.TaskThread;
+import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
@@ -75,7 +77,7 @@ final class NamedRows {
         new NameScan(
             stages,
             read,
-            this::splitText,
+            Scan.Source.watched(files.store(), this::splitText),
             input.edgeOptions().links().reading(),
             command,
             saved,
@@ -91,8 +93,9 @@ final class NamedRows {
         read,
         input.weighted(),
         false,
-        machine -> {
-          FirstPass first = new FirstPass(input, files, /* textIds= */ true);
+        (machine, normal) -> {
+          FirstPass first =
+              normal ? normalizingPass() : new FirstPass(input, files, /* textIds= */ true);
           return new NameScan.Parser() {
             @Override
             public SplitRead.Outcome read(SplitRead split, ChunkWriter writer, Task task)
@@ -115,6 +118,12 @@ final class NamedRows {
             translating(Wire.decode(long[].class, command), outputs.apply(machine)));
     shifts.define(runner);
     savedRows(0).define(runner, outputs);
+  }
+
+  private FirstPass normalizingPass() {
+    GraphInput normal = input.normalizingIf(true);
+    EdgeReader reader = Storage.links(files.store(), normal.edgeOptions());
+    return new FirstPass(normal, GraphFiles.of(normal, reader, files.store()), /* textIds= */ true);
   }
 
   /** On a worker, until it is released: the id of each of a saved graph's numbers. */

@@ -101,14 +101,19 @@ final class Numbering {
   }
 
   /** Has lost buckets merged again, and says where all are. If none is lost, no file is listed. */
-  Dictionary.Layout locate() throws IOException {
+  Dictionary.Layout locate(boolean normal) throws IOException {
     Stage buckets = withoutInput().identifiedBy(cut.source);
     if (Arrays.stream(stages.holders(buckets)).anyMatch(holder -> holder == Stages.NOBODY)) {
       stages.require(buckets());
     }
 
     return new Dictionary.Layout(
-        buckets.identity(), cut.buckets, firstIds(), stages.holders(buckets), command.numbered());
+        buckets.identity(),
+        cut.buckets,
+        firstIds(),
+        stages.holders(buckets),
+        command.numbered(),
+        normal);
   }
 
   private Cut cut() throws IOException {

@@ -3,6 +3,7 @@ package tessera.graph.names;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +13,7 @@ import tessera.api.Codec;
 import tessera.core.spi.FileStore;
 import tessera.formats.records.ShortStrings;
 import tessera.graph.saved.GraphManifest;
+import tessera.internal.ByteSource;
 import tessera.internal.Varints;
 
 /**
@@ -21,9 +23,10 @@ import tessera.internal.Varints;
  *
  * @param numbered whether the keys are {@link SortKeys#numbered}
  * @param blocks in the order of their keys
+ * @param normal whether all the names were read with {@code --normalize}
  */
-record SavedNames(boolean numbered, List<Block> blocks) {
-  static final SavedNames NONE = new SavedNames(false, List.of());
+record SavedNames(boolean numbered, List<Block> blocks, boolean normal) {
+  static final SavedNames NONE = new SavedNames(false, List.of(), false);
 
   private static final int BLOCK_BYTES = 8 << 20;
 
@@ -40,7 +43,10 @@ record SavedNames(boolean numbered, List<Block> blocks) {
       int keys,
       long lastNumber) {}
 
-  private static final Codec<SavedNames> CODEC = Codec.ofRecord(SavedNames.class);
+  /** One more byte follows it if the names are normal. Releases up to 0.2.0 wrote none. */
+  private record Stored(boolean numbered, List<Block> blocks) {}
+
+  private static final Codec<Stored> CODEC = Codec.ofRecord(Stored.class);
 
   /** Those of all the parts that a manifest lists. */
   static SavedNames of(GraphManifest manifest) {
@@ -48,16 +54,30 @@ record SavedNames(boolean numbered, List<Block> blocks) {
         manifest.parts().stream()
             .map(GraphManifest.Part::names)
             .filter(bytes -> bytes.length > 0)
-            .map(bytes -> CODEC.decode(bytes, 0, bytes.length))
+            .map(SavedNames::decode)
             .toList();
     return new SavedNames(
         parts.stream().anyMatch(SavedNames::numbered),
-        parts.stream().flatMap(part -> part.blocks.stream()).toList());
+        parts.stream().flatMap(part -> part.blocks.stream()).toList(),
+        parts.stream().anyMatch(SavedNames::normal));
+  }
+
+  private static SavedNames decode(byte[] bytes) {
+    ByteSource in = new ByteSource(bytes, 0, bytes.length);
+    try {
+      Stored stored = CODEC.read(in);
+      return new SavedNames(stored.numbered, stored.blocks, in.available() > 0 && in.readBoolean());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** For {@link GraphManifest.Part#names}. */
   byte[] encode() {
-    return CODEC.encode(this);
+    byte[] stored = CODEC.encode(new Stored(numbered, blocks));
+    return normal
+        ? ByteBuffer.allocate(stored.length + 1).put(stored).put((byte) 1).array()
+        : stored;
   }
 
   /** Changes if the names or their numbers do. */

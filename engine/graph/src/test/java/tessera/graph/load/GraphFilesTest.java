@@ -72,7 +72,7 @@ class GraphFilesTest {
         new GraphInput(links.toString(), Optional.empty(), false, false, GraphInput.Use.SEND_ALONG);
     List<String> notes = new ArrayList<>();
     GraphFiles.of(input, Storage.links(Storage.files()), Storage.files())
-        .checkedAgainst(input, notes::add, steps.tagged((byte) 0))
+        .checkedAgainst(input, _ -> false, notes::add, steps.tagged((byte) 0))
         .split(1 << 20);
 
     assertThat(notes).isEmpty();

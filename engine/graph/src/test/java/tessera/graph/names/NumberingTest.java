@@ -372,7 +372,7 @@ class NumberingTest {
                         0,
                         1));
       }
-      graph.addPart(rows, new SavedNames(false, writer.finish()).encode());
+      graph.addPart(rows, new SavedNames(false, writer.finish(), false).encode());
       Files.write(directory.resolve("saved/names-" + from), file.toByteArray());
     }
     graph.finish();
