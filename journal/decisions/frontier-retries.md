@@ -45,8 +45,8 @@ Now a completion takes one place however often it comes. For the limit itself, t
   present or a later time is not in doubt.
 
 The price is 8 bytes a remembered completion, and that a new request with a long-past date cannot
-bring forward a URL that has had more than eight. A forgotten repeat can still postpone a URL, and can
-end a lease if the URL's dates have not grown since.
+bring forward a URL that has had more than eight. A forgotten repeat could still
+end a lease if the URL's dates had not grown since, so [such stamps now stay](../bugs/frontier/forgotten-completion-ends-a-lease.md).
 
 **Repeated changes.** A second `DeleteQueue` could remove URLs that were acknowledged after the
 first. Each partition keeps the results of its last 16,384 changes by token, in a table.

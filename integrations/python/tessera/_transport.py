@@ -102,10 +102,14 @@ class Transport:
         patience = math.inf if _is_scan(path) else _RESPONSE_SECONDS
         while True:
             controller = self._current
-            until = min(deadline, time.monotonic() + patience)
+            began = time.monotonic()
+            until = min(deadline, began + patience)
             status, answer = self._attempt(controller, method, path, content, until)
             if status == 200:
                 return answer
+            if time.monotonic() >= began + patience:
+                # A large request or answer on a slow link would otherwise never get through.
+                patience *= 2
             problem = answer["message"]
             # One rejection may be of a connection that was opened with since replaced credentials.
             rejections += status == _UNAUTHORIZED

@@ -95,6 +95,8 @@ class Cluster:
             "partitions": partitions,
             "memory": memory,
         }
+        # A call on a graph, which cancels its job when it is interrupted, even if it did not start that.
+        owns_attached = options.pop("_owns_attached", False) and attach
         for keyword in _NAME_LISTS:
             if isinstance(options.get(keyword), Iterable) and not isinstance(options[keyword], str):
                 options[keyword] = ",".join(map(_text, options[keyword]))
@@ -105,7 +107,7 @@ class Cluster:
             options.update((keyword, staging.write(frame, positions if keyword in _READ_BY_COLUMNS else ())) for keyword, frame in frames.items())
             request["arguments"] = [_text(word) for word in arguments] + _command_line(options)
             given = {member: value for member, value in request.items() if value is not None}
-            return Job(self._transport, name, self._submit(name, given), when_stopped=staging.remove)
+            return Job(self._transport, name, self._submit(name, given, owns_attached), when_stopped=staging.remove)
         except errors.OutcomeUnknown:
             # The job may have been accepted, and then needs its files.
             raise
@@ -113,14 +115,22 @@ class Cluster:
             staging.remove(only_new=True)
             raise
 
-    def _submit(self, name: str, request: dict) -> str:
+    def _submit(self, name: str, request: dict, owns_attached: bool) -> str:
         try:
             return self._transport.change("PUT", path_of("jobs", name), request)["submission"]
         except KeyboardInterrupt:
             # This also keeps a request that is still on its way from starting the job.
             with contextlib.suppress(errors.Refused):
                 Job(self._transport, name, request["submission"]).cancel()
+            if owns_attached:
+                self._cancel_same_job(name, request)
             raise
+
+    def _cancel_same_job(self, name: str, request: dict) -> None:
+        with contextlib.suppress(errors.Refused, errors.NotFound):
+            found = self._transport.read(path_of("jobs", name, "submission"))
+            if found["code"] == request["code"] and found["arguments"] in (request["arguments"], [*request["arguments"], "--overwrite"]):
+                Job(self._transport, name, found["submission"]).cancel()
 
     def job(self, name: str) -> Job:
         """The job of this name, whoever submitted it. This sends no request."""

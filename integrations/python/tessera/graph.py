@@ -187,7 +187,7 @@ class Graph:
         return self
 
     def _complete(self, code: str, **options: Any) -> Graph:
-        self.last_job = job = self._cluster.run(code, **options)
+        self.last_job = job = self._cluster.run(code, _owns_attached=True, **options)
         try:
             summary = job.summary()
         except KeyboardInterrupt:

@@ -31,6 +31,13 @@ class RetryTest(OnCluster):
             self.cluster.graph("pair").load("pair", name="mistake", min_workers=99)
         self.assertEqual(self.cluster.job("mistake").status()["state"], "cancelled")
 
+    def test_a_call_that_is_interrupted_while_it_attaches_cancels_that_job(self):
+        Path("pair").write_text("1 2\n")
+        for error in (tessera.OutcomeUnknown, KeyboardInterrupt):
+            with self.submission_ends_in(error):
+                self.cluster.graph("pair").load("pair", name="retried", min_workers=99, attach=True)
+        self.assertEqual(self.cluster.job("retried").status()["state"], "cancelled")
+
     def test_the_outcome_of_a_forgotten_job_is_unknown(self):
         self.assertRaises(tessera.OutcomeUnknown, tessera.Job(self.cluster._transport, "forgotten", "7").wait)
         self.assertRaises(tessera.NotFound, self.cluster.job("forgotten").wait)

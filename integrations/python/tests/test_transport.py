@@ -52,6 +52,19 @@ class TransportTest(unittest.TestCase):
         self.assertNotIn("memory", request)
         self.assertEqual(request["checkpoint_every"], 0)
 
+    def test_answer_that_takes_long_is_waited_for_by_a_later_attempt(self):
+        transport, now = ScriptedTransport(timeout=200), [0]
+
+        def attempt(controller, method, path, content, deadline):
+            allowed = deadline - now[0]
+            now[0] += min(40, allowed)
+            self.assertLessEqual(allowed, max(15, now[0]))
+            return (200, "rows") if allowed >= 40 else (504, {"message": "timed out"})
+
+        transport._attempt = attempt
+        with mock.patch("time.monotonic", lambda: now[0]):
+            self.assertEqual(transport.read("/"), "rows")
+
     def test_long_scan_is_not_begun_again(self):
         transport, allowed = ScriptedTransport(timeout=200), []
         transport._attempt = lambda *request: (200, allowed.append(request[-1]))

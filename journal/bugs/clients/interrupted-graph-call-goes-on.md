@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Only the wait for the job was guarded.
 
-**Fix.** An interrupted submission is cancelled by its number. An earlier job that the call was about to attach to is left alone.
+**Fix.** An interrupted submission is cancelled by its number. So is [an earlier job that the call was attaching to](interrupted-attach-goes-on.md).
 
 **Test.** `test_a_call_that_is_interrupted_while_it_submits_cancels_its_job`, seen to fail without the fix.
 

@@ -7,6 +7,6 @@ Date: 2027-01-06. Status: fixed.
 **Cause.** A lookup named only a version number, and those start from 1 again.
 
 **Fix.** A lookup also carries a fingerprint of the table's name, job, columns and size. If that differs, the version counts as gone, and the client asks for the latest again.
-A scan of a `TableSnapshot` is still checked only by its number and columns.
+A scan of a `TableSnapshot` carries it too.
 
 **Test.** `PublishedTablesTest.lookupThatWasMeantForAnotherTableWithThatVersionNumberGetsNoRows`. **Cost:** up to 10 bytes for each lookup. **Affected:** no stored data.

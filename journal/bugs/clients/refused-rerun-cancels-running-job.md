@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The client cancelled before the new job was checked.
 
-**Fix.** The leader cancels, after a dry run of the new job's admission. Its output and stores can be checked only afterwards, and a refusal then is an unknown outcome that says what happened.
+**Fix.** The leader cancels, after a dry run of the new job's admission. That [includes its output and stores](rerun-refused-for-its-output-cancels-running-job.md).
 
 **Test.** `RetriesTest.runningJobIsCancelledOnlyForOneThatPassesItsChecks`, not run without the fix.
 

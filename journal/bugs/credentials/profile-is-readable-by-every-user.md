@@ -8,4 +8,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** It lies in a private directory.
 
-**Test.** `WatchingIT.profileShowsTheJobsOwnCode` runs the new path. No test looks at the mode, since the file exists only for a moment.
+**Test.** `WatchingIT.profileShowsTheJobsOwnCode` runs the new path, and `FlightRecordingTest` checks the mode. That was not run without the fix.

@@ -20,6 +20,6 @@ A change that is older than all receipts fails with `UNAVAILABLE`.
 Items wait for as long as their queue is deleted anew in every round. None of this was measured. The command `Put` and two answers are new or changed; stored data is not.
 
 **Other requests.** A late lease, extension or notice of delivery only keeps URLs leased for longer. The Java and Python clients name the submission, version or id in every change, so a late copy cannot reach a later job or table.
-An HTTP request that names none can, if it is delayed after its client has left. HTTP/1.1 has no ping, so a server cannot tell it from a new request; [the API](../../../docs/http-api.md#errors-and-retries) says what a retry must name.
+An HTTP update that names none [is checked by the age of its connection](../clients/delayed-http-request-reaches-a-later-job.md).
 
 **Affected.** URLs and settings that followed a repeated call, or a delete, within a minute of a cut in the network.

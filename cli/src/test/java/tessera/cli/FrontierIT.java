@@ -216,6 +216,11 @@ class FrontierIT {
       assertThatThrownBy(() -> stranger.getStats(QueueWithinCrawlParams.getDefaultInstance()))
           .isInstanceOf(StatusRuntimeException.class);
 
+      Files.write(certificate, Files.readAllBytes(other.resolveSibling("certificate.pem")));
+      Files.write(key, Files.readAllBytes(other));
+      var renewed = TlsChannelCredentials.newBuilder().trustManager(certificate.toFile());
+      stats(connect(renewed.keyManager(certificate.toFile(), key.toFile()).build()));
+
       cluster.start("cancel", "frontier").succeeds();
       cluster.start("run", "frontier", "--port", port, "--detach").succeeds();
       stats(connect(InsecureChannelCredentials.create()));

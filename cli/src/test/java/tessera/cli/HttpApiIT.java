@@ -187,6 +187,49 @@ class HttpApiIT {
     assertThat(ask("leaving", "GET /v1/status", "")).contains(" 401 ");
   }
 
+  /** To the controller, each request is one that the network has held up since the handshake. */
+  @Test
+  void changeThatMayBeOlderThanTheJobDoesNotReachIt() throws Exception {
+    String job = "{\"code\":\"counters\"}";
+    String table = "/v1/jobs/reused/tables/counts";
+    String update =
+        request(
+            "POST " + table + "/updates", "{\"updates\":[{\"key\":7,\"value\":1,\"id\":\"a\"}]}");
+    String cancel = request("POST /v1/jobs/reused/cancel", "");
+    assertThat(ask("cluster", "PUT /v1/jobs/reused", job)).contains(" 200 ");
+    try (SSLSocket updating = send("cluster", "");
+        SSLSocket cancelling = send("cluster", "")) {
+      updating.startHandshake();
+      cancelling.startHandshake();
+      assertThat(exchange("cluster", update)).contains("\"saved\":1");
+      assertThat(exchange("cluster", cancel)).contains(" 200 ");
+      assertThat(ask("cluster", "PUT /v1/jobs/reused", job)).contains(" 200 ");
+
+      assertThat(answerOn(updating, update)).contains(" 429 ");
+      assertThat(answerOn(cancelling, cancel)).contains(" 429 ");
+
+      assertThat(ask("cluster", "GET " + table + "/keys/7", "")).contains("\"value\":null");
+      assertThat(answerOn(updating, update)).as("its client is there").contains("\"saved\":1");
+      assertThat(answerOn(updating, cancel)).contains(" 200 ");
+      assertThat(answerOn(updating, request("PUT /v1/jobs/reused", job))).contains(" 200 ");
+      assertThat(answerOn(updating, update)).as("its own job").contains("\"saved\":1");
+    } finally {
+      cluster.client().cancel("reused");
+    }
+  }
+
+  /** Leaves the connection open. */
+  private static String answerOn(SSLSocket socket, String request) throws Exception {
+    socket.getOutputStream().write(request.replace("Connection: close\r\n", "").getBytes(UTF_8));
+    StringBuilder answer = new StringBuilder();
+    while (answer.indexOf("}\n") < 0) {
+      int next = socket.getInputStream().read();
+      assertThat(next).as("after %s", answer).isNotNegative();
+      answer.append((char) next);
+    }
+    return answer.toString();
+  }
+
   @Test
   void tokenIsForbiddenToAClient() {
     grant("read", "curious");

@@ -27,6 +27,9 @@ final class Attach {
   private final JobSpec wanted;
   private final boolean rerun;
 
+  /** Of the job that was last found. */
+  private boolean serves;
+
   Attach(ProtocolClient client, JobSpec wanted, boolean rerun) {
     this.client = client;
     this.wanted = wanted;
@@ -44,6 +47,7 @@ final class Attach {
   private Optional<JobSpec> find() {
     try {
       Reply.Specified found = (Reply.Specified) client.ask(new Request.Specify(wanted.name()));
+      serves = found.serves();
       return Optional.of(found.spec())
           .filter(job -> isSameJob(job, found.hasRelativePaths(), wanted))
           .filter(job -> !found.serves() || hasSameSettings(job));
@@ -83,11 +87,15 @@ final class Attach {
     Reply.ResultChecked checked =
         check(client, new Request.CheckResult(job.name(), job.submission(), wanted.submission()));
     Optional<String> outdated =
-        checked.outdated().or(checked::unreadable).or(() -> changedDefault(job));
+        checked
+            .outdated()
+            .or(checked::unreadable)
+            .or(() -> changedDefault(job))
+            .or(() -> missingStore(job, checked));
     if (outdated.isPresent()) {
       requireRerun(outdated.get());
       return replace(job, checked);
-    } else if (checked.failedBeforeCommit() && !hasSameSettings(job)) {
+    } else if (checked.failedBeforeCommit() && (!hasSameSettings(job) || lacksDefaultStore(job))) {
       // It may have failed for its settings, such as too little memory, and a resume keeps those.
       return submit(
           job.arguments().contains(OVERWRITE) ? overwriting(wanted) : wanted,
@@ -103,7 +111,7 @@ final class Attach {
     try {
       return submitAgain(checked, Optional.of(job.submission()));
     } catch (RequestException e) {
-      // The output and the stores can be checked only once the earlier job has let go of them.
+      // It passed a dry run, but something may have changed while the earlier job stopped.
       if (e.reason().refused() && wasUnderWay && stateOf(job) == JobState.CANCELLED) {
         throw new RequestException(
             Reason.OUTCOME_UNKNOWN,
@@ -180,10 +188,24 @@ final class Attach {
     return job.inferred().stream().anyMatch(each -> each.startsWith(prefix));
   }
 
+  /** A serving job cannot start afresh, so it keeps what it has. */
+  private boolean lacksDefaultStore(JobSpec job) {
+    return !serves && job.store().isEmpty() && !client.defaultStore().isEmpty();
+  }
+
+  /** Success would say that the store has the job's table or graph. */
+  private Optional<String> missingStore(JobSpec job, Reply.ResultChecked checked) {
+    boolean missing = job.store().isEmpty() && !wanted.store().isEmpty();
+    return missing && !checked.hasOutput() && !checked.failedBeforeCommit()
+        ? Optional.of("without --store")
+        : Optional.empty();
+  }
+
   private boolean hasSameSettings(JobSpec job) {
     return job.minWorkers() == wanted.minWorkers()
         && job.checkpointEvery() == wanted.checkpointEvery()
         && job.checkpoints().equals(wanted.checkpoints())
+        && (wanted.store().isEmpty() || job.store().equals(wanted.store()))
         && job.partitions() == wanted.partitions()
         && job.memoryBytes() == wanted.memoryBytes();
   }

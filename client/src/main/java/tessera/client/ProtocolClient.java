@@ -48,7 +48,7 @@ import tessera.protocol.spi.Scheduler;
 public final class ProtocolClient extends Client {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
-  private final String defaultStore;
+  private final ClusterDirectory cluster;
   private final LeaderConnection leader;
   private final Executor callbacks;
   private final Runnable release;
@@ -56,14 +56,14 @@ public final class ProtocolClient extends Client {
   private final LeaderConnection.@Nullable Caller onBehalfOf;
 
   private ProtocolClient(
-      String defaultStore,
+      ClusterDirectory cluster,
       LeaderConnection leader,
       Executor callbacks,
       Runnable release,
       Duration timeout,
       LeaderConnection.@Nullable Caller onBehalfOf) {
     this.onBehalfOf = onBehalfOf;
-    this.defaultStore = defaultStore;
+    this.cluster = cluster;
     this.leader = leader;
     this.callbacks = callbacks;
     this.release = release;
@@ -101,12 +101,12 @@ public final class ProtocolClient extends Client {
     Executor callbacks =
         new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemon);
     LeaderConnection leader = new LeaderConnection(cluster.controllers(), scheduler, network);
-    return new ProtocolClient(cluster.store(), leader, callbacks, release, DEFAULT_TIMEOUT, null);
+    return new ProtocolClient(cluster, leader, callbacks, release, DEFAULT_TIMEOUT, null);
   }
 
   @Override
   public ProtocolClient withTimeout(Duration limit) {
-    return new ProtocolClient(defaultStore, leader, callbacks, release, limit, onBehalfOf);
+    return new ProtocolClient(cluster, leader, callbacks, release, limit, onBehalfOf);
   }
 
   /**
@@ -117,7 +117,7 @@ public final class ProtocolClient extends Client {
    */
   public ProtocolClient onBehalfOf(Identity client, BooleanSupplier isWaiting) {
     return new ProtocolClient(
-        defaultStore,
+        cluster,
         leader,
         callbacks,
         release,
@@ -128,12 +128,7 @@ public final class ProtocolClient extends Client {
   /** The same connection, for a caller of ours. Nothing more is sent once that stops waiting. */
   public ProtocolClient onlyWhile(BooleanSupplier isWaiting) {
     return new ProtocolClient(
-        defaultStore,
-        leader,
-        callbacks,
-        release,
-        timeout,
-        new LeaderConnection.Caller(null, isWaiting));
+        cluster, leader, callbacks, release, timeout, new LeaderConnection.Caller(null, isWaiting));
   }
 
   @Override
@@ -293,7 +288,7 @@ public final class ProtocolClient extends Client {
   }
 
   Reply submit(JobSpec spec, Request.Submit.Unless unless, Optional<Long> replaces) {
-    JobSpec stored = spec.store().isEmpty() ? spec.withStore(defaultStore) : spec;
+    JobSpec stored = spec.store().isEmpty() ? spec.withStore(defaultStore()) : spec;
     Request submit =
         new Request.Submit(withVolumes(stored).withJarDigest(), unless, replaces, newId());
     Reply reply;
@@ -301,6 +296,11 @@ public final class ProtocolClient extends Client {
       JarPart.upload(spec, this::ask);
     }
     return reply;
+  }
+
+  /** The {@code --store} of jobs that name none, or empty. It may change while a client is open. */
+  public String defaultStore() {
+    return cluster.rereadStore().orElse(cluster.store());
   }
 
   /** See {@link JobRequest#attach} and {@link JobRequest#rerun}. Returns the job to follow. */

@@ -61,7 +61,7 @@ class CallsByNameTest {
 
   private Optional<Reply> answer(Request request) {
     if (!(request instanceof Request.Call call)) {
-      return Optional.of(new Reply.Identified(List.of(submission)));
+      return Optional.of(new Reply.Identified(List.of(submission), 0));
     } else if (call.submission().orElse(submission) != submission) {
       return Optional.of(Reply.error("a later job took the name"));
     }

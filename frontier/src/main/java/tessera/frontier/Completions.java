@@ -15,8 +15,11 @@ record Completions(long[] marks, long forgottenUpTo) {
 
   private static final int NEWEST_KEPT = 8;
 
-  /** Older ones stay until their date, or forgetting them would put honest dates in doubt. */
-  private static final int MOST_KEPT = 64;
+  /**
+   * Older ones stay until their date alone shows a repeat to be old: until it has passed, and the
+   * URL has been given a later one. Forgetting them sooner would put honest dates in doubt.
+   */
+  private static final int MOST_KEPT = 256;
 
   boolean includes(Completion completion) {
     long sent = mark(completion.date(), completion.stamp());
@@ -37,12 +40,14 @@ record Completions(long[] marks, long forgottenUpTo) {
     long[] all =
         LongStream.concat(Arrays.stream(marks).filter(mark -> mark != added), LongStream.of(added))
             .toArray();
+    long next = completion.date() == Completion.NEVER ? Long.MAX_VALUE : completion.date();
     int kept = 0;
     long forgotten = forgottenUpTo;
     for (int at = 0; at < all.length; at++) {
       long date = all[at] >>> 32;
       int age = all.length - at;
-      if (age <= NEWEST_KEPT || (age <= MOST_KEPT && date > today)) {
+      boolean outdated = date != Completion.NEVER && date <= today && date < next;
+      if (age <= NEWEST_KEPT || (age <= MOST_KEPT && !outdated)) {
         all[kept++] = all[at];
       } else {
         forgotten = Math.max(forgotten, date);

@@ -189,7 +189,7 @@ final class FrontierPartition {
       return false;
     }
     StoredUrl after = before.completed(completion, item.url().metadata(), today);
-    if (before.isRepeat(completion) && leases.holds(queue, slot)) {
+    if (before.mayBeRepeat(completion) && leases.holds(queue, slot)) {
       // The lease may be from a controller whose clock is ahead, so no date shows it is over.
       round.urls().replace(queue.key(slot), after);
       leases.postpone(round, queue, slot, after.date());

@@ -64,8 +64,7 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
 
   /**
    * Whether a completion may have been applied before, and applying it again could free the URL:
-   * from a later date, or from the lease of whoever has taken it since. One that is only in doubt
-   * may end a lease, or a crawler that always gives the same past date would never be heard.
+   * from a later date, or from the lease of whoever has taken it since.
    */
   boolean endangeredBy(Completion completion, long today) {
     if (completion.date() == Completion.NEVER) {
@@ -77,9 +76,12 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
         : earlier && completions.mayHaveForgotten(completion);
   }
 
-  /** Whether it has had this very completion, with a date, before. */
-  boolean isRepeat(Completion completion) {
-    return completion.date() != Completion.NEVER && completions.includes(completion);
+  /**
+   * Whether it may have had this very completion, with a date, before. Such a one ends no lease.
+   */
+  boolean mayBeRepeat(Completion completion) {
+    return completion.date() != Completion.NEVER
+        && (completions.includes(completion) || completions.mayHaveForgotten(completion));
   }
 
   StoredUrl completed(Completion completion, byte[] newMetadata, long today) {

@@ -34,9 +34,14 @@ public final class HttpApi implements HttpAcceptor {
   }
 
   @Override
-  public void accept(Channel channel, Identity peer, ConnectionLimiter limiter) {
+  public void accept(Channel channel, Identity peer, ConnectionLimiter limiter, long openedNanos) {
     Router router =
-        new Router(leader.onBehalfOf(peer, channel::isActive), peer, credentials, openRequests);
+        new Router(
+            leader.onBehalfOf(peer, channel::isActive),
+            peer,
+            credentials,
+            openRequests,
+            new JobNames(openedNanos));
     int bodyBytes = peer.role().includes(Role.SUBMIT) ? MAX_SUBMISSION_BYTES : MAX_BODY_BYTES;
     var limits =
         new HttpConnection.Limits("the credentials " + peer.serialText(), bodyBytes, 60, 60);

@@ -54,11 +54,13 @@ final class JobEndpoints {
             "memory");
     JobSpec spec = ExportDefaults.addTo(specification(request.name(), body), request.leader());
     if (body.flag("attach")) {
-      return identify(request.leader().attach(spec, body.flag("rerun")));
+      spec = request.leader().attach(spec, body.flag("rerun"));
     } else if (body.flag("rerun")) {
       throw ApiException.badRequest("rerun needs attach");
+    } else {
+      request.leader().submit(spec);
     }
-    request.leader().submit(spec);
+    request.names().submitted(spec.name(), spec.submission());
     return identify(spec);
   }
 
@@ -113,10 +115,10 @@ final class JobEndpoints {
   }
 
   static Json cancel(ApiRequest request) {
-    meantBy(request)
-        .ifPresentOrElse(
-            number -> request.leader().cancel(request.name(), number),
-            () -> request.leader().cancel(request.name()));
+    List<Long> meant =
+        meantBy(request).map(List::of).orElseGet(() -> request.names().meantBy(request));
+    // The newest first: it may be about to take the place of the other.
+    meant.reversed().forEach(number -> request.leader().cancel(request.name(), number));
     return new Json();
   }
 

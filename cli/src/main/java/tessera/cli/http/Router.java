@@ -28,7 +28,12 @@ import tessera.protocol.Failure;
 import tessera.protocol.Identity;
 
 /** Checks one client's requests against its certificate and its quota, and runs them. */
-record Router(ProtocolClient leader, Identity peer, Credentials credentials, FairQuota openRequests)
+record Router(
+    ProtocolClient leader,
+    Identity peer,
+    Credentials credentials,
+    FairQuota openRequests,
+    JobNames names)
     implements HttpConnection.Handler {
   static final List<HttpRoute> ROUTES =
       List.of(
@@ -151,8 +156,10 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
 
   @Override
   public HttpReply answer(HttpRequest head, byte[] body) {
+    HttpReply reply = reply(head, body);
+    names.answered();
     // The list only grows, so its length tells a client when to ask for it again.
-    return reply(head, body).with("Tessera-Revoked", String.valueOf(credentials.revoked().size()));
+    return reply.with("Tessera-Revoked", String.valueOf(credentials.revoked().size()));
   }
 
   private HttpReply reply(HttpRequest head, byte[] body) {
@@ -202,6 +209,7 @@ record Router(ProtocolClient leader, Identity peer, Credentials credentials, Fai
           new ApiRequest(
               leader,
               credentials.revoked(),
+              names,
               route.match(path).orElseThrow(),
               uri.parameters(),
               body);

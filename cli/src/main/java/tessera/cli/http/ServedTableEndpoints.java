@@ -59,8 +59,9 @@ final class ServedTableEndpoints {
               : new TableRequest.StampedId(stamp, nonce + updates.size());
       updates.add(new TableRequest.Update(key(entry.text("key")), entry.number("value"), id));
     }
+    long job = submission(request).orElseGet(() -> request.names().meantBy(request).getFirst());
     // Repeating an expired stamp cannot settle anything, so this is not an error to be retried.
-    List<TableReply> replies = call(request, updates);
+    List<TableReply> replies = call(request, Optional.of(job), updates);
     return new Json()
         .put("saved", Collections.frequency(replies, new TableReply.Saved()))
         .put("expired", Collections.frequency(replies, new TableReply.Expired()))
@@ -73,14 +74,21 @@ final class ServedTableEndpoints {
   }
 
   private static List<TableReply> call(ApiRequest request, List<TableRequest> requests) {
+    return call(request, submission(request), requests);
+  }
+
+  private static List<TableReply> call(
+      ApiRequest request, Optional<Long> submission, List<TableRequest> requests) {
     String service = ServedTable.serviceName(request.path().get(1));
-    Optional<Long> submission =
-        request.parameter("submission").map(text -> ApiRequest.parseLong("submission", text));
     var table =
         request
             .leader()
             .service(request.name(), submission, service, TableRequest.CODEC, TableReply.CODEC);
     return Client.await(table.callAll(requests));
+  }
+
+  private static Optional<Long> submission(ApiRequest request) {
+    return request.parameter("submission").map(text -> ApiRequest.parseLong("submission", text));
   }
 
   private static long key(String text) {

@@ -122,7 +122,7 @@ public final class RestoreCommand implements Action {
       BackupClient backups =
           transfer
               .clientFor(directory, client)
-              .withStore(store.isEmpty() ? cluster.open().store() : TransferOptions.resolve(store));
+              .withStore(store.isEmpty() ? client.defaultStore() : TransferOptions.resolve(store));
       BackupDirectory.Stored stored = backups.open();
       if (stored.backup().subject() instanceof BackupContents.Job job) {
         JobSpec spec = job.spec();

@@ -70,6 +70,8 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   /** The receiver hears of an accepted connection only if the peer is admitted. */
   private boolean known;
 
+  private final long openedNanos = System.nanoTime();
+
   FramedConnection(
       EventLoop loop,
       String address,
@@ -259,7 +261,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
       return;
     }
     all.addHttp(context.channel(), identity);
-    http.accept(context.channel(), identity, all.clients);
+    http.accept(context.channel(), identity, all.clients, openedNanos);
     closed = true;
     outgoing.close();
     context.pipeline().remove(this);

@@ -10,6 +10,8 @@ public interface HttpAcceptor {
    *
    * @param peer signed by the cluster's authority, but possibly revoked
    * @param limiter shared with the port's other clients; the connection must add and remove itself
+   * @param openedNanos the {@link System#nanoTime} before the handshake, and so before any request
+   *     was sent
    */
-  void accept(Channel channel, Identity peer, ConnectionLimiter limiter);
+  void accept(Channel channel, Identity peer, ConnectionLimiter limiter, long openedNanos);
 }

@@ -308,7 +308,7 @@ class NettyNetworkTest {
   void revocationClosesAnIdleHttpConnection() throws Exception {
     NettyNetwork server = admittingClients(credentials, new Echo());
     CompletableFuture<Channel> accepted = new CompletableFuture<>();
-    server.acceptHttp((channel, peer, limiter) -> accepted.complete(channel));
+    server.acceptHttp((channel, peer, limiter, opened) -> accepted.complete(channel));
     Credentials client = grant("client", Role.READ);
     try (SSLSocket socket =
         (SSLSocket) dial(Address.parse(server.address()), new ClusterKey(client))) {

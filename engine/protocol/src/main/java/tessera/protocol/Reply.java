@@ -55,8 +55,12 @@ public sealed interface Reply {
   /** What was submitted. */
   record Specified(JobSpec spec, boolean hasRelativePaths, boolean serves) implements Reply {}
 
-  /** The {@link JobSpec#submission} of the job with a name, and then of one that is to take it. */
-  record Identified(List<Long> submissions) implements Reply {}
+  /**
+   * The {@link JobSpec#submission} of the job with a name, and then of one that is to take it.
+   *
+   * @param nanosSinceReuse for at least so long, no job before these has had the name
+   */
+  record Identified(List<Long> submissions, long nanosSinceReuse) implements Reply {}
 
   /** One encoded reply for each request of a call. */
   record Served(List<byte[]> replies) implements Reply {

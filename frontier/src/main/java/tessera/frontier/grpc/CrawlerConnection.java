@@ -1,5 +1,6 @@
 package tessera.frontier.grpc;
 
+import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocatorMetric;
 import io.grpc.netty.shaded.io.netty.buffer.UnpooledByteBufAllocator;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
@@ -7,8 +8,10 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.ChannelPipeline;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,14 +39,20 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
   /** The flow control of all its {@code GetURLs} calls together. */
   final LeaseWindow leaseWindow = new LeaseWindow();
 
+  private final InetSocketAddress remote;
+  private final InetSocketAddress local;
   private final String host;
   private final Consumer<CrawlerConnection> whenClosed;
   private volatile long lastUsedNanos = System.nanoTime();
   private volatile @Nullable ChannelHandlerContext context;
   private volatile @Nullable Pings pings;
   private volatile boolean disconnected;
+  private boolean admitted;
 
-  CrawlerConnection(InetSocketAddress remote, Consumer<CrawlerConnection> whenClosed) {
+  CrawlerConnection(
+      InetSocketAddress remote, InetSocketAddress local, Consumer<CrawlerConnection> whenClosed) {
+    this.remote = remote;
+    this.local = local;
     this.whenClosed = whenClosed;
     host = remote.getAddress().getHostAddress();
   }
@@ -72,6 +81,17 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
     pings = new Pings(pipeline.context(http2), http2);
     http2.decoder().frameListener(pings);
     http2.decoder().frameListener(new OversizedMessages(http2, this::addHeld));
+  }
+
+  /** Once the gate has admitted this connection, it is not asked again. */
+  synchronized Status pass(FrontierServer.Gate gate) {
+    try {
+      Optional<String> refusal = admitted ? Optional.empty() : gate.refusal(remote, local);
+      admitted = refusal.isEmpty();
+      return refusal.map(Status.PERMISSION_DENIED::withDescription).orElse(Status.OK);
+    } catch (IOException e) {
+      return Status.UNAVAILABLE.withDescription("cannot tell whether to admit you: " + e);
+    }
   }
 
   /** See {@link Pings#send}. */

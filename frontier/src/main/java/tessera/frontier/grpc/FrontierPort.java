@@ -29,7 +29,7 @@ public final class FrontierPort {
 
   /** Refuses a port that is taken, and credentials that cannot be used. */
   public static void checkUsable(Endpoint endpoint) {
-    endpoint.tls().ifPresent(FrontierSidecar::credentials);
+    var _ = endpoint.tls().map(GatewayTls::new);
     try {
       retry(RELEASE, () -> checkFree(address(endpoint)));
     } catch (IOException e) {

@@ -51,6 +51,14 @@ final class FrontierServer implements AutoCloseable {
         new Limits(2048, Math.min(Runtime.getRuntime().maxMemory() / 4, 512 << 20));
   }
 
+  /** Decides at a connection's first call whether its crawler is served. It may block. */
+  interface Gate {
+    Gate OPEN = (_, _) -> Optional.empty();
+
+    Optional<String> refusal(InetSocketAddress crawler, InetSocketAddress gateway)
+        throws IOException;
+  }
+
   private record Addresses(@Nullable SocketAddress remote, @Nullable SocketAddress local) {}
 
   private final EventLoopGroup loops =
@@ -60,12 +68,18 @@ final class FrontierServer implements AutoCloseable {
   private final Map<Addresses, CrawlerConnection> connections = new ConcurrentHashMap<>();
   private final Semaphore clusterBytes = new Semaphore(MAX_UNANSWERED_BYTES, true);
   private final ConnectionLimiter limiter;
+  private final Gate gate;
   private final Server server;
 
   /** Starts to listen. */
   FrontierServer(
-      FrontierJob job, InetSocketAddress address, Optional<SslContext> tls, Limits limits)
+      FrontierJob job,
+      InetSocketAddress address,
+      Optional<SslContext> tls,
+      Gate gate,
+      Limits limits)
       throws IOException {
+    this.gate = gate;
     limiter = new ConnectionLimiter(limits.connections(), limits.heldBytes(), System::nanoTime);
     NettyServerBuilder builder =
         NettyServerBuilder.forAddress(address)
@@ -145,6 +159,7 @@ final class FrontierServer implements AutoCloseable {
     CrawlerConnection connection =
         new CrawlerConnection(
             channel.remoteAddress(),
+            channel.localAddress(),
             closed -> {
               connections.remove(addresses, closed);
               limiter.remove(closed);
@@ -165,8 +180,12 @@ final class FrontierServer implements AutoCloseable {
   private <Q, A> ServerCall.Listener<Q> countCall(
       ServerCall<Q, A> call, Metadata headers, ServerCallHandler<Q, A> handler) {
     CrawlerConnection connection = connectionOf(call.getAttributes()).orElse(null);
-    if (connection == null) {
-      call.close(Status.UNAVAILABLE.withDescription("the connection is closed"), new Metadata());
+    Status admission =
+        connection == null
+            ? Status.UNAVAILABLE.withDescription("the connection is closed")
+            : connection.pass(gate);
+    if (connection == null || !admission.isOk()) {
+      call.close(admission, new Metadata());
       return new ServerCall.Listener<>() {};
     }
     return OpenCall.start(connection, clusterBytes, call, headers, handler);

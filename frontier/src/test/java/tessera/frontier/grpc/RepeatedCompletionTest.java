@@ -1,7 +1,6 @@
 package tessera.frontier.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.StringList;
@@ -13,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,17 +107,37 @@ class RepeatedCompletionTest {
     }
   }
 
-  @Test
-  @Tag("known-bug")
-  void forgottenRepeatWithTheLatestDateEndsNoLease() {
-    for (int fetch = 0; fetch < 9; fetch++) {
+  @ParameterizedTest
+  @ValueSource(ints = {9, 600})
+  void forgottenRepeatWithTheLatestDateEndsNoLease(int fetches) {
+    for (int fetch = 0; fetch < fetches; fetch++) {
       put(fetch("fetch " + fetch, 1));
+      if (fetch > 256) {
+        // Too many to remember, so the lease has to run out.
+        frontier.advance(Duration.ofMinutes(2));
+      }
       assertThat(leased()).isTrue();
     }
 
     put(fetch("fetch 0", 1));
 
-    assertThrows(AssertionError.class, () -> assertThat(leased()).as("its lease holds").isFalse());
+    assertThat(leased()).as("its lease holds").isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Completion.NEVER, 1000})
+  void oldRepeatWithALaterDateThanTheUrlHasChangesNothing(long firstDate) {
+    put(fetch("first", firstDate));
+    for (int fetch = 1; fetch < 20; fetch++) {
+      put(fetch("fetch " + fetch, fetch));
+      assertThat(leased()).isTrue();
+    }
+
+    put(fetch("first", firstDate));
+
+    assertThat(leased()).as("its lease holds").isFalse();
+    frontier.advance(Duration.ofMinutes(2));
+    assertThat(leased()).isTrue();
   }
 
   @Test

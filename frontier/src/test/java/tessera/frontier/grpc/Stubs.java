@@ -30,8 +30,13 @@ final class Stubs implements AutoCloseable {
   }
 
   Stubs(FrontierJob job, FrontierServer.Limits limits) throws IOException {
+    this(job, FrontierServer.Gate.OPEN, limits);
+  }
+
+  Stubs(FrontierJob job, FrontierServer.Gate gate, FrontierServer.Limits limits)
+      throws IOException {
     InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = new FrontierServer(job, anyPort, Optional.empty(), limits);
+    server = new FrontierServer(job, anyPort, Optional.empty(), gate, limits);
     address = "localhost:" + server.port();
     channel = Grpc.newChannelBuilder(address, InsecureChannelCredentials.create()).build();
     api = URLFrontierGrpc.newBlockingStub(channel);

@@ -6,6 +6,9 @@ import static org.awaitility.Awaitility.await;
 import static tessera.interop.Store.FILES;
 
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -82,6 +85,41 @@ class WholeJobIT {
     assertThat(Machine.run(tessera("table", "get", original, "counts", 1, "--cluster", cluster)))
         .contains("42");
     Machine.run(tessera("cancel", original, "--cluster", cluster));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HDFS", "S3"})
+  void dashboardSaysWhetherAKeptGraphIsInTheStore(Store store) throws Exception {
+    String home = store.freshLocation();
+    String graph = "web-" + store.ordinal();
+    Machine.run(
+        tessera(
+            "run",
+            "import",
+            "--input=generated:web?links=1K",
+            "--keep",
+            graph,
+            "--store",
+            home,
+            "--cluster",
+            cluster));
+    String dashboard =
+        Machine.run(tessera("status", "--json", "--cluster", cluster))
+            .replaceFirst("(?s).*?\"dashboard\":\"(http[^\"]+)\".*", "$1");
+    URL overview = URI.create(dashboard + "/api/overview").toURL();
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              try (InputStream page = overview.openStream()) {
+                assertThat(page)
+                    .asString(UTF_8)
+                    .containsPattern("\"name\":\"" + graph + "\"[^}]*\"in_store\":\"current\"");
+              }
+            });
+    assertThat(FILES.list(home + "/kept")).isNotEmpty();
+    Machine.run(tessera("graph", "drop", graph, "--cluster", cluster));
   }
 
   @Test

@@ -228,6 +228,7 @@ public class PublishedTablesTest {
 
     assertThat(ask(KeyList.split(other, KEYS).getFirst().request(true)))
         .isEqualTo(new Reply.VersionGone());
+    assertThat(ask(new Request.ReadSegment(other, 0, 0, 1))).isEqualTo(new Reply.VersionGone());
   }
 
   @Test

@@ -294,6 +294,28 @@ class RetriesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunThatIsRefusedForItsOutputOrStoreLeavesTheJobRunning(boolean forStore) {
+    Submission job = graphs.start("pagerank --input links --iterations 1000000 --output ranks");
+    graphs.await(job::accepted);
+    JobSpec next = again(job.spec(), 100);
+    if (forStore) {
+      next = next.withStore(next.directory() + "/ranks/store");
+    } else {
+      graphs.write("ranks/notes", "not an output");
+    }
+
+    Optional<Long> replaced = Optional.of(job.spec().submission());
+    Request rerun =
+        new Request.Submit(next, Request.Submit.Unless.NAME_IS_KEPT, replaced, Optional.empty());
+
+    assertThat(graphs.ask(rerun)).isInstanceOf(Reply.Refused.class);
+    assertThat(
+            ((Reply.Listed) graphs.ask(new Request.ListJobs())).jobs().getLast().state().stopped())
+        .isFalse();
+  }
+
   @Test
   void copyOfARefusedRequestIsRefusedThoughTheCauseHasGone() {
     JobSpec job =

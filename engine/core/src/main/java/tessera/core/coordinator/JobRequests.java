@@ -92,7 +92,9 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     if (found.isEmpty()) {
       found = submissions.admissions.lastAborted(name).stream().toList();
     }
-    return found.isEmpty() ? noSuchJob(name) : new Reply.Identified(found);
+    return found.isEmpty()
+        ? noSuchJob(name)
+        : new Reply.Identified(found, submissions.nanosSinceReuse(name));
   }
 
   void resume(Request.Resume request, Consumer<Reply> client) {

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.JobRun;
@@ -123,6 +124,11 @@ final class Submissions {
   /** The last restores of tables. One that is asked for again must not replace a later version. */
   private final MetadataEntry<ErasedJobs> restoredTables;
 
+  /** When a job of each name was last erased, if that was in this term. */
+  private final Map<String, Long> erasedNanos = new HashMap<>();
+
+  private final long termBeganNanos;
+
   Submissions(
       ProcessPool drivers,
       Environment environment,
@@ -132,6 +138,7 @@ final class Submissions {
       Jobs jobs,
       JarRetention jars,
       Runnable onStarted) {
+    termBeganNanos = environment.scheduler().nowNanos();
     this.jars = jars;
     this.onStarted = onStarted;
     admissions = new Admissions(environment, drivers, jobs.storageCleanup);
@@ -150,6 +157,13 @@ final class Submissions {
   /** Whether a job is about to be added, resumed or forgotten, and its name must be left alone. */
   boolean isReserved(String name) {
     return reserved.contains(name);
+  }
+
+  /** For at least so long, no earlier job has had this name. */
+  long nanosSinceReuse(String name) {
+    return listed(erased).stream().anyMatch(job -> job.name.equals(name))
+        ? environment.scheduler().nowNanos() - erasedNanos.getOrDefault(name, termBeganNanos)
+        : Long.MAX_VALUE;
   }
 
   /** The new jobs that are being checked or recorded. */
@@ -557,9 +571,13 @@ final class Submissions {
       changes.then(
           () -> {
             jobs.forget(job);
+            erasedNanos.put(job.name(), environment.scheduler().nowNanos());
             reserved.remove(job.name());
           });
     }
+    erasedNanos
+        .keySet()
+        .retainAll(listed(erased).stream().map(Erased::name).collect(Collectors.toSet()));
     // Only a restored job has run before.
     term.write(changes, () -> start(metadata, "it was restored from a backup", client));
   }

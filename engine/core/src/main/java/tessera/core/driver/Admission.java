@@ -109,6 +109,10 @@ public record Admission(Environment environment) {
     JobLoader.Needs needs = environment.jobs().needs(spec.code(), spec.jar());
     boolean serves = !job.allServices().isEmpty();
     if (request.isDryRun()) {
+      for (Output output : job.declaredOutput().stream().toList()) {
+        awaitVolume(mounts -> spec.volumes().requireMounted(location, mounts), leader);
+        claims.checkUsable(location, output.overwrite());
+      }
       return new DriverMessage.Admitted(
           new JobMetadata.Submitted(spec, location, 0, serves, needs));
     }
@@ -282,9 +286,6 @@ public record Admission(Environment environment) {
         }
         checkInput(input, location, job.declaredOutput(), files);
       }
-    }
-    if (request.isDryRun()) {
-      return;
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
     if (checkpoints.isPresent()) {

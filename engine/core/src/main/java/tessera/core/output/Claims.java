@@ -65,9 +65,7 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
   public long acquire(
       String location, boolean overwrite, String job, long seed, Consumer<String> announce)
       throws IOException {
-    if (files.describe(location).filter(entry -> !entry.directory()).isPresent()) {
-      throw new BadInputException(location + " is a file; --output needs a directory");
-    }
+    refuseFile(location);
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Listing present = Listing.of(files, location);
       boolean interrupted =
@@ -120,6 +118,18 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
       throw new BadInputException(
           "%s cannot be overwritten: %s, so a delete that comes late could remove a later output. Remove the old output yourself, or choose another --output"
               .formatted(output.location(), why.get()));
+    }
+  }
+
+  /** Refuses an output that {@link #acquire} would refuse for what it holds. Changes nothing. */
+  public void checkUsable(String location, boolean overwrite) throws IOException {
+    refuseFile(location);
+    OutputFiles.requireReplaceable(files, location, overwrite, Listing.of(files, location).content);
+  }
+
+  private void refuseFile(String location) throws IOException {
+    if (files.describe(location).filter(entry -> !entry.directory()).isPresent()) {
+      throw new BadInputException(location + " is a file; --output needs a directory");
     }
   }
 

@@ -221,6 +221,15 @@ public final class ClusterDirectory {
     return store;
   }
 
+  /** That setting as the file has it now. Empty if the file cannot be read. */
+  public Optional<String> rereadStore() {
+    try {
+      return Optional.of(open(path).store);
+    } catch (IOException | BadInputException e) {
+      return Optional.empty();
+    }
+  }
+
   /** Writes that setting. Jobs that were submitted before keep theirs. */
   public ClusterDirectory withStore(String location) throws IOException {
     ClusterDirectory cluster = new ClusterDirectory(path, id, ports, zooKeeper, location);
