@@ -70,6 +70,16 @@ def table_by_id(frame: Any) -> Any:
     raise ValueError('the frame has no column id; rename the one that holds the ids, or if its index does, give frame.rename_axis("id")')
 
 
+def require_clear_ids(frame: Any) -> None:
+    """A lone column is taken for the ids, which an index that does not number the rows may hold instead."""
+    if not hasattr(frame, "rename_axis") or frame.shape[1:] != (1,) or any(frame.index.names):
+        return
+    column = table_of(frame).schema[0]
+    is_named = re.fullmatch(r"(?i)(.*id|page|node|vertex|url|src|dst|source|target|weight)s?", column.name)
+    if holds_numbers(column) and not is_named and not frame.index.equals(require("pandas").RangeIndex(len(frame))):
+        raise ValueError(f'the ids may be in the column {column.name} or in the index; name that column id, or give frame.index')
+
+
 def holds_numbers(field: Any) -> bool:
     types = require("pyarrow").types
     kind = field.type.value_type if types.is_dictionary(field.type) else field.type

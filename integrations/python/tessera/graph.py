@@ -263,6 +263,7 @@ def _named(given: Any) -> list[str]:
 
 def _as_input(ids: Any) -> Any:
     """Makes columns of a list of ids, or of their weights. A path or a frame stays as it is."""
+    _staging.require_clear_ids(ids)
     if isinstance(ids, Rows):
         ids = [row[0] for row in ids]
     if isinstance(ids, (list, tuple, AbstractSet, ValuesView, range)):

@@ -184,6 +184,15 @@ class AskedForTest {
         "part-20270104-01 part-20270105-00 changes",
         "2026/12/31/part 2027/01/01/part changes",
         "2027/01/9.txt 2027/01/10.txt changes",
+        "fetched_at=2027-01-04/a fetched_at=2027-01-05/a changes/*",
+        "pt=20270104/a pt=20270105/a changes",
+        "2027-01/04/a 2027-01/05/a changes/*",
+        "2026/1231/a 2027/0101/a changes",
+        "2027-01-04/09/a 2027-01-04/10/a changes",
+        "segment=2/day=2027-01-04/a segment=1/day=2027-01-05/a changes",
+        "hour=23/dt=2027-01-04/a hour=1/dt=2027-01-05/a changes",
+        "day=31/month=1/year=2027/a day=1/month=2/year=2027/a changes",
+        "crawl=1/day=7/a crawl=2/day=1/a changes",
         "night1 night2 changes/night?"
       })
   void theChangesOfALaterDayReplaceThoseOfAnEarlier(String earlier, String later, String path) {

@@ -270,6 +270,21 @@ class LinkRulesTest {
     assertThatThrownBy(() -> rank(options)).hasMessageContaining(message);
   }
 
+  @Test
+  void recordWhoseNullListFailsTheConditionSupersedesNothing() {
+    tester.file(
+        "log.jsonl", "{'id':1,'out':[7],'t':1}\n{'id':1,'out':null,'t':2}\n".replace('\'', '"'));
+    JobResult result =
+        tester.run(
+            PageRank::new,
+            "--input=log.jsonl",
+            "--columns=id,out",
+            "--latest-by=t",
+            "--where=out IS NOT NULL");
+
+    assertThat(result.byKey()).containsOnlyKeys("1", "7");
+  }
+
   private void save(String... options) {
     JobResult saved = tester.run(Import::new, options);
     saved.fileNames().forEach(file -> tester.file("graph/" + file, saved.file(file)));

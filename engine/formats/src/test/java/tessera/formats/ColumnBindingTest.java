@@ -190,6 +190,46 @@ class ColumnBindingTest {
         .hasMessageContaining("may be the weight");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nullTestOfTheListItselfIsOneOfTheRecord(boolean parquet) throws IOException {
+    if (parquet) {
+      MessageType schema =
+          MessageTypeParser.parseMessageType(
+              "message m { required binary url (STRING); optional group out (LIST) { repeated binary array (STRING); } }");
+      try (var writer =
+          ExampleParquetWriter.builder(new LocalOutputFile(directory.resolve("0.parquet")))
+              .withConf(new PlainParquetConfiguration())
+              .withType(schema)
+              .build()) {
+        Group full = new SimpleGroup(schema).append("url", "a");
+        full.addGroup("out").append("array", "b").append("array", "c");
+        writer.write(full);
+        writer.write(new SimpleGroup(schema).append("url", "failed"));
+        Group empty = new SimpleGroup(schema).append("url", "empty");
+        empty.addGroup("out");
+        writer.write(empty);
+      }
+    } else {
+      json(
+          "0",
+          "{'url':'a','out':['b','c']}\n{'url':'failed','out':null}\n{'url':'empty','out':[]}\n");
+    }
+
+    assertThat(graph("--columns=url,out", "--where=out IS NOT NULL OR url = 'x'"))
+        .containsExactly("a", "a>b", "a>c", "b", "c", "empty");
+    assertThat(graph("--columns=url,out", "--where=out IS NULL")).containsExactly("failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"dt", "millis"})
+  void numberIsNotComparedWithADateAsText(String column) throws IOException {
+    json("dt=20270103/0", "{'src':1,'dst':2,'millis':1798934400000}\n");
+
+    assertThatThrownBy(() -> graph("--columns=src,dst", "--where=" + column + " >= '2027-01-04'"))
+        .hasMessageContaining("two numbers or two times");
+  }
+
   private List<String> lines(String input, Columns kind) throws IOException {
     return Read.lines(Storage.files(), directory.resolve(input).toString(), 100, kind);
   }

@@ -60,6 +60,21 @@ class PagesWithoutLinksTest {
         .containsExactly("http://a.com/", "http://a.com/>http://a.com/x", "http://a.com/x");
   }
 
+  @Test
+  void relativeLinksOfWatKeepTheirSpelling() throws IOException {
+    String json =
+        """
+        {"Envelope":{"WARC-Header-Metadata":{"WARC-Type":"response","WARC-Target-URI":"http://A.com/%7ea/b?q=/"},
+        "Payload-Metadata":{"HTTP-Response-Metadata":{"HTML-Metadata":{"Links":[
+        {"path":"A@/href","url":"/caf%c3%a9/"},{"path":"A@/href","url":"./x/../y|z#top"},
+        {"path":"A@/href","url":"//b.com"},{"path":"A@/href","url":"?r=/../"}]}}}}}""";
+
+    assertThat(Read.graph(wat(json), "--columns=url,outlinks"))
+        .contains(
+            "http://A.com/caf%c3%a9/",
+            "http://A.com/%7ea/y|z", "http://b.com/", "http://A.com/%7ea/b?r=/../");
+  }
+
   private Path wat(String json) throws IOException {
     return Files.writeString(
         directory.resolve("a.warc.wat"),

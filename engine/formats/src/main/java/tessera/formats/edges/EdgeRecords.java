@@ -131,7 +131,8 @@ abstract sealed class EdgeRecords implements RecordSink {
       Stream<Integer> tested =
           options.links().reading().columns().stream()
               .map(choice::filtered)
-              .filter(each -> schema.field(each).list().isEmpty());
+              .filter(
+                  each -> schema.field(each).list().isEmpty() || schema.field(each).isWholeList());
       selection =
           new Selection(
               Stream.concat(selection.columns().stream().limit(1), tested).distinct().toList(),

@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.Operator;
 import tessera.formats.expressions.Term;
 import tessera.formats.expressions.Untyped;
 import tessera.formats.expressions.Values;
@@ -17,6 +18,9 @@ import tessera.formats.records.ValueType;
 
 /** Applies {@code --where} and {@code --latest-by} to the records of one split. */
 final class RecordRules {
+  /** Stands for {@code LIST IS NULL}. No column has this name. */
+  private static final String NULL_LIST = "\0";
+
   private final Schema schema;
   private final Selection selection;
   private final Hindsight hindsight;
@@ -46,8 +50,10 @@ final class RecordRules {
             "%s: --where, %s; the file has %s"
                 .formatted(schema.location(), e.getMessage(), schema));
       }
-      (condition.columns().anyMatch(this::isInList) ? ofLink : ofRecord)
-          .add(Term.of(condition, this::column));
+      Expression bound =
+          condition.columns().anyMatch(this::mayBeTheList) ? withNullList(condition) : condition;
+      (bound.columns().anyMatch(this::isInList) ? ofLink : ofRecord)
+          .add(Term.of(bound, name -> name.equals(NULL_LIST) ? this::hasNullList : column(name)));
     }
     if (rules.latestBy().filter(this::isInList).isPresent()) {
       throw new BadInputException(
@@ -87,8 +93,38 @@ final class RecordRules {
     return true;
   }
 
+  /** The first lines of JSON may not show that the targets are a list. */
+  private boolean mayBeTheList(String name) {
+    int column = schema.resolve("--where", name);
+    Schema.Field field = schema.field(column);
+    return field.list().isEmpty()
+        ? schema.format() == Schema.Format.JSON && selection.columns().indexOf(column) == 1
+        : field.isWholeList();
+  }
+
+  /** Elsewhere the list's name stands for each of its elements. */
+  private Expression withNullList(Expression part) {
+    if (!(part instanceof Expression.Call call)) {
+      return part;
+    }
+    return call.operator() == Operator.IS_NULL
+            && call.operands().getFirst() instanceof Expression.Name name
+            && mayBeTheList(name.column())
+        ? new Expression.Name(NULL_LIST, call.position())
+        : new Expression.Call(
+            call.operator(),
+            call.operands().stream().map(this::withNullList).toList(),
+            call.position());
+  }
+
+  private boolean hasNullList(int record) {
+    RecordBatch records = Objects.requireNonNull(batch);
+    return records.hasNullList(record) || (!records.exploded && records.column(1).missing[record]);
+  }
+
   private boolean isInList(String name) {
-    return !schema.field(schema.resolve("--where", name)).list().isEmpty();
+    return !name.equals(NULL_LIST)
+        && !schema.field(schema.resolve("--where", name)).list().isEmpty();
   }
 
   /** A column of nothing but nulls is often given an integer type, so a number may be anything. */

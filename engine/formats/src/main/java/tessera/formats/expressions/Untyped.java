@@ -1,6 +1,8 @@
 package tessera.formats.expressions;
 
+import java.time.Instant;
 import java.util.regex.Pattern;
+import tessera.api.BadRecordException;
 
 /**
  * A value from a file that states no types for its columns. Its spelling decides how it compares,
@@ -10,6 +12,7 @@ import java.util.regex.Pattern;
  */
 public record Untyped(String text, boolean isLiteral) {
   private static final Pattern LEADING_ZERO = Pattern.compile("\\s*0\\d");
+  private static final Pattern DIGITS_OF_TIME = Pattern.compile("[12]\\d{7,}(\\.\\d+)?");
 
   /** For a format that has numbers and booleans of its own, but writes times as strings. */
   public static Object ifTime(String text) {
@@ -25,7 +28,10 @@ public record Untyped(String text, boolean isLiteral) {
     }
     Object theirs = Values.guess(otherText);
     Object ours = theirs instanceof String ? text : Values.guess(text);
-    if (ours instanceof String || Values.Type.of(ours) != Values.Type.of(theirs)) {
+    if ((theirs instanceof Instant && isNoCode(this, ours))
+        || (ours instanceof Instant && isNoCode(other, theirs))) {
+      throw new BadRecordException("two numbers or two times to compare, and not one of each");
+    } else if (ours instanceof String || Values.Type.of(ours) != Values.Type.of(theirs)) {
       return asText;
     }
     int order = Values.compare(ours, theirs);
@@ -38,6 +44,13 @@ public record Untyped(String text, boolean isLiteral) {
     boolean padded =
         LEADING_ZERO.matcher(text).lookingAt() || LEADING_ZERO.matcher(otherText).lookingAt();
     return other instanceof String || (order == 0 && padded) ? asText : order;
+  }
+
+  /** Whether a value is surely a number, or may be a time such as 20270104 or 1799020800. */
+  private static boolean isNoCode(Object value, Object guess) {
+    return guess instanceof Number
+        && ((value instanceof Untyped field && field.isLiteral)
+            || DIGITS_OF_TIME.matcher(value.toString()).matches());
   }
 
   @Override

@@ -383,7 +383,7 @@ final class JsonLineParser implements LineParser {
               copy + textBytes + shown);
         }
       }
-      batch.markElement(element > 0, isRow && elements == 0);
+      batch.markElement(element > 0, isRow && elements == 0, list == null);
       batch.addLine(position, copy + textBytes, copy + textBytes + shown);
     }
   }

@@ -202,6 +202,11 @@ final class ColumnChunkReader {
     return entries.definitionLevel() < elementLevel;
   }
 
+  /** One level below an element's is an empty list, and any lower is a null. */
+  boolean atNullList() {
+    return entries.definitionLevel() < elementLevel - 1;
+  }
+
   /** Reads the next row's value or list. */
   void readRow(RecordBatch batch, RecordBatch.Column into, int record) {
     if (!into.type.isList()) {
@@ -209,8 +214,7 @@ final class ColumnChunkReader {
       return;
     }
     RecordBatch.Column elements = into.elementsOfType(type);
-    // One level below an element's is an empty list, and any lower is a null.
-    into.missing[record] = entries.definitionLevel() < elementLevel - 1;
+    into.missing[record] = atNullList();
     int count = record == 0 ? 0 : into.ends[record - 1];
     into.starts[record] = count;
     do {

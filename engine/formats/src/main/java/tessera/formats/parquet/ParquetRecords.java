@@ -191,7 +191,7 @@ public final class ParquetRecords implements RecordFormat {
         }
       }
       while (batch.count() < rows) {
-        batch.markElement(false, listsAreNull);
+        batch.markElement(false, listsAreNull, listsAreNull);
         batch.addRow(++row);
       }
       return rows > 0;
@@ -221,7 +221,7 @@ public final class ParquetRecords implements RecordFormat {
           && (columns[list].continuesRow() || skipDeleted() > 0)) {
         int first = batch.count();
         boolean continues = columns[list].continuesRow();
-        batch.markElement(continues, columns[list].atEmptyList());
+        batch.markElement(continues, columns[list].atEmptyList(), columns[list].atNullList());
         batch.addRow(continues ? row : ++row);
         columns[list].read(batch, into[list], first);
         int end = columns[list].readRestOfRow(batch, into[list], first + 1);

@@ -185,6 +185,7 @@ public final class RecordBatch {
 
   private final boolean[] continuesRow = new boolean[CAPACITY];
   private final boolean[] emptyRow = new boolean[CAPACITY];
+  private final boolean[] nullList = new boolean[CAPACITY];
 
   /** Whether each record is an element of a row's list. See {@link RecordSink#explodesLists}. */
   public boolean exploded;
@@ -303,6 +304,11 @@ public final class RecordBatch {
     return emptyRow[record];
   }
 
+  /** Whether it is such a record, and its list is null. */
+  public boolean hasNullList(int record) {
+    return emptyRow[record] && nullList[record];
+  }
+
   /** A record as an error message shows it: its text, or in Parquet the columns that were read. */
   public String show(int record) {
     return !parquet
@@ -349,7 +355,8 @@ public final class RecordBatch {
   }
 
   /** For formats: describes the record at index {@link #count}. */
-  public void markElement(boolean continues, boolean empty) {
+  public void markElement(boolean continues, boolean empty, boolean isNull) {
+    nullList[count] = isNull;
     continuesRow[count] = continues;
     emptyRow[count] = empty;
   }

@@ -50,7 +50,7 @@ public final class RowFeeder {
       for (int at = 0; at < cells.size(); at++) {
         put(at, element, batch.column(at), batch.count());
       }
-      batch.markElement(element > 0, elements <= 0);
+      batch.markElement(element > 0, elements <= 0, elements < 0);
       batch.addRow(row);
       if (batch.count() == RecordBatch.CAPACITY) {
         batch.flush();

@@ -57,6 +57,11 @@ public record Schema(String location, Format format, List<Field> fields, List<Fi
       return isWithin(column, name);
     }
 
+    /** Whether it is a list itself, and no field of a list's structs. */
+    public boolean isWholeList() {
+      return list.equalsIgnoreCase(name);
+    }
+
     public ValueType type() {
       if (list.isEmpty()
           || element == ValueType.NESTED

@@ -222,7 +222,7 @@ final class TextRows {
     batch.column(0).missing[batch.count()] = isNull(keyStart, keyEnd);
     batch.column(1).missing[batch.count()] = isNull(start, end);
     batch.notePrintable(printable);
-    batch.markElement(continuesRow, start == end);
+    batch.markElement(continuesRow, start == end, /* isNull= */ false);
     batch.addLine(position, start, end);
   }
 }

@@ -30,6 +30,7 @@ public final class NormalUrls {
           "(?s)(?<scheme>[a-zA-Z]+):[/\\\\]{2}(?<user>[^/\\\\?#]*@)?(?<host>\\[[^\\]/\\\\?#]*]|[^:/\\\\?#@]+)"
               + "(?::0*(?<port>[0-9]{1,5})|:)?(?<path>[/\\\\][^?#]*)?(?<query>\\?[^#]*)?(?:#.*)?");
   private static final Pattern SCHEME = Pattern.compile("[a-zA-Z][-+.a-zA-Z0-9]*:");
+  private static final Pattern PATH_START = Pattern.compile("[/\\\\?#]");
   private static final Pattern LINE_BREAKS = Pattern.compile("[\\t\\r\\n]");
   private static final HexFormat HEX = HexFormat.of().withUpperCase();
   private static final String UNRESERVED =
@@ -63,11 +64,11 @@ public final class NormalUrls {
 
   /**
    * The URL that a reference in a page means (RFC 3986, section 5.2). An absolute one stays as it
-   * is.
+   * is. A relative one loses its fragment, but keeps its spelling and that of the base.
    */
   public static String resolve(String base, String reference) {
     String given = reference.trim();
-    String page = SCHEME.matcher(given).lookingAt() ? "" : of(base).orElse("");
+    String page = SCHEME.matcher(given).lookingAt() ? "" : withPlainPath(base).orElse("");
     if (page.isEmpty()) {
       return given;
     }
@@ -82,7 +83,23 @@ public final class NormalUrls {
               case '/' -> given.startsWith("//") ? authority : page.indexOf('/', authority + 2);
               default -> page.lastIndexOf('/', query) + 1;
             };
-    return of(page.substring(0, kept) + given).orElse(given);
+    return withPlainPath(page.substring(0, kept) + given).orElse(given);
+  }
+
+  /** With a path that starts with a slash and has no dot segments, and without a fragment. */
+  private static Optional<String> withPlainPath(String url) {
+    String text = LINE_BREAKS.matcher(url.trim()).replaceAll("");
+    Matcher parts = PARTS.matcher(text);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    int hostEnd = parts.end("host");
+    String origin = text.substring(0, hostEnd) + PATH_START.split(text.substring(hostEnd), 2)[0];
+    String path = Objects.requireNonNullElse(parts.group("path"), "/").replace('\\', '/');
+    return Optional.of(
+        origin.replace('\\', '/')
+            + withoutDotSegments(path)
+            + Objects.requireNonNullElse(parts.group("query"), ""));
   }
 
   /** Where the fragment or the end is, if all before it is surely normal; otherwise -1. */

@@ -1,6 +1,7 @@
 package tessera.graph.input;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.input.Split;
 
@@ -71,7 +73,17 @@ public final class ChangeBatches {
 
   /** Names that give a time only together, as in {@code 2027/01/04}. An hour is a directory. */
   private static final Pattern NESTED_DATE =
-      Pattern.compile("(?<=/)(?:19|20)[0-9]{2}/[01]?[0-9]/[0-3]?[0-9](?:/[012][0-9](?=/))?(?=/|$)");
+      Pattern.compile(
+          "(?<=[/=])(?:19|20)[0-9]{2}(?:/[01]?[0-9]/[0-3]?[0-9]|[-/]?[01][0-9][-/]?[0-3][0-9])(?:/[012][0-9](?=/))?(?=/|$)");
+
+  /** The units of the calendar, the longest first. */
+  private static final List<Pattern> CALENDAR =
+      Stream.of("year", "month", "week", "day|date|dt|ds|night", "hour|hr", "minute")
+          .map(unit -> Pattern.compile("(?i)(?:[a-z]+_)?(?:" + unit + ")(?![a-z]).*"))
+          .toList();
+
+  private static final int MONTH = 1;
+  private static final int DAY = 3;
 
   /** A UUID or a hash, whose digits mean nothing. */
   private static final Pattern RANDOM =
@@ -127,16 +139,38 @@ public final class ChangeBatches {
     NESTED_DATE
         .matcher(String.join("/", names))
         .results()
-        .map(date -> date.group().replace('/', '-'))
-        .filter(DATED.asMatchPredicate())
+        .map(MatchResult::group)
+        .filter(date -> date.contains("/"))
+        .map(date -> date.replace('/', '-'))
+        .filter(date -> Stream.of(date, date.replace("-", "")).anyMatch(DATED.asMatchPredicate()))
         .forEach(date -> time.append(sortable(date)));
-    names.subList(shared, names.size()).forEach(name -> time.append(timeIn(name)));
+    List<String> own =
+        names.subList(shared, names.size()).stream()
+            .filter(name -> !timeIn(name).isEmpty())
+            .toList();
+    // Without a date, day=1 may count within the directory above it.
+    boolean dated =
+        own.stream().anyMatch(name -> unitOf(name) <= MONTH || DATED.matcher(name).find());
+    own.stream()
+        .sorted(Comparator.comparingInt(name -> dated ? unitOf(name) : 0))
+        .forEach(name -> time.append(timeIn(name)));
     return time.toString();
+  }
+
+  /** Its place in the {@link #CALENDAR}. Counters, such as {@code segment=2}, come last. */
+  private static int unitOf(String name) {
+    return DATED.matcher(name).find()
+        ? DAY
+        : (int) CALENDAR.stream().takeWhile(unit -> !unit.matcher(name).matches()).count();
   }
 
   private static String timeIn(String name) {
     String spelt = DATE_AND_PART.matcher(name).replaceFirst("$1").replace("%3A", ":");
-    // Any other column's value, such as a URL, may have a date in it.
+    // Any other column's value, such as a URL, may have a date in it, so it must be one as a whole.
+    String value = spelt.substring(spelt.indexOf('=') + 1);
+    if (spelt.contains("=") && DATED.matcher(value.replaceFirst("Z$", "")).matches()) {
+      return sortable(spelt);
+    }
     String bare = spelt.contains("=") ? "" : RANDOM.matcher(spelt).replaceAll("x");
     // A writer that adds a random id, as Trino does, stamps each part of a day with its own time.
     Optional<String> date =
