@@ -5,6 +5,7 @@ from __future__ import annotations
 import contextlib
 import functools
 import math
+import os
 import re
 import secrets
 import time
@@ -24,6 +25,10 @@ Formula = Union[str, float]
 # A result reaches Python as a published table, whose name has the time at which it was asked for.
 _TEMPORARY_TABLE = re.compile(r"python-result-(\d+)-[0-9a-f]{8}")
 _ABANDONED_SECONDS = 24 * 3600
+
+# By process, the names of its exports that have ended. The next takes one of them, since many new
+# names would push failed jobs and their checkpoints out of the cluster's short history.
+_IDLE_NAMES: dict[int, list[str]] = {}
 
 
 class Graph:
@@ -203,8 +208,14 @@ class Graph:
         """Also drops the tables that a killed program has left."""
         now = int(time.time())
         table = self._cluster.table(f"python-result-{now}-{secrets.token_hex(4)}")
+        idle = _IDLE_NAMES.setdefault(os.getpid(), [])
         try:
-            self.export(columns, publish=table.name, **options)
+            name = idle.pop()
+        except IndexError:
+            name = f"graphexport-{secrets.token_hex(4)}"
+        try:
+            self.export(columns, name=name, publish=table.name, **options)
+            idle.append(name)
             yield table
         finally:
             for each in self._cluster.tables():

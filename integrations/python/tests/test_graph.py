@@ -43,7 +43,9 @@ class GraphTest(OnCluster):
         with self.assertWarnsRegex(tessera.JobWarning, "did not converge"):
             chain.iterate({"x": "bfs == 0"}, send={"x": "x"}, update={"x": "x + received.x"}, until="max(x) > 99", rounds=2)
         self.assertEqual(chain.last_job.summary()["rounds"], 2)
+        known = {job["name"] for job in self.cluster.jobs()}
         self.assertEqual(chain.top("x", 2), [(3, 3.0), (2, 2.0)])
+        self.assertIn(chain.last_job.name, known, "reads do not push other jobs out of the cluster's history")
         self.assertFalse([table for table in self.cluster.tables() if table["name"].startswith("python-")])
 
         self.assertRaisesRegex(tessera.BadRequest, 'y = "x [+] [*] 2", at character 5', chain.assign, y="x + * 2")
