@@ -329,6 +329,9 @@ class RetriesTest {
     graphs.write("late", "1 1\n");
 
     assertThat(graphs.ask(submit)).isInstanceOf(Reply.Refused.class);
+    graphs.cluster.ensemble().depose(0);
+    graphs.runFor(10);
+    assertThat(graphs.ask(submit)).as("by the next leader").isInstanceOf(Reply.Refused.class);
     assertThat(graphs.ask(new Request.Submit(job))).isEqualTo(new Reply.Accepted());
   }
 

@@ -74,7 +74,7 @@ final class Leader {
   private final HeartbeatRelaySelection relaySelection;
   private final LeadershipCheck leadershipCheck;
   private final JobRequests jobRequests;
-  private final Refusals refusals = new Refusals();
+  private final Refusals refusals;
   private final ResultChecks resultChecks;
   private final TableRequests tables;
   private final StatusReporter reporter;
@@ -123,6 +123,7 @@ final class Leader {
     backups =
         new BackupRequests(term, clock, store, directories, catalog, health, jobs, submissions);
     leadershipCheck = new LeadershipCheck(term);
+    refusals = new Refusals(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
     resultChecks = new ResultChecks(environment, catalog.results);
     var shards = new ShardClient(environment.scheduler(), node.peers.requests, store::suspect);
