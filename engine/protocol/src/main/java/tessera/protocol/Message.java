@@ -31,6 +31,7 @@ public sealed interface Message {
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
    * @param disk the id of its state directory
    * @param leaving whether it has been given notice, and will soon exit
+   * @param leaderlessMillis from the last word of one leader to the first of the present one; or 0
    */
   record Heartbeat(
       Member worker,
@@ -44,7 +45,8 @@ public sealed interface Message {
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports,
       String diskProblem,
-      boolean leaving)
+      boolean leaving,
+      long leaderlessMillis)
       implements Message {}
 
   /** What the leader knows of a worker's saved files, once it has given notice. */

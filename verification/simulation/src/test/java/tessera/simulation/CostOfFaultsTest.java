@@ -2,7 +2,6 @@ package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,7 +125,6 @@ class CostOfFaultsTest {
   }
 
   @Test
-  @Tag("known-bug")
   void timeWithoutALeaderCountsAsLost() {
     Submission job = run(10);
     awaitRound(job, 11);
@@ -136,8 +133,8 @@ class CostOfFaultsTest {
     cluster.start(cluster.controllers().getFirst());
 
     await(() -> job.state() == JobState.DONE);
-    double lost = numbers(job, "recovery", "lost_seconds").getFirst();
-    assertThrows(AssertionError.class, () -> assertThat(lost).isGreaterThan(20));
+    assertThat(numbers(job, "recovery", "seconds").getFirst()).isBetween(20.0, 25.0);
+    assertThat(numbers(job, "recovery", "lost_seconds").getFirst()).isBetween(20.0, 26.0);
   }
 
   @Test

@@ -587,7 +587,7 @@ class JobFateTest {
     assertThat(count("recovery")).isPositive();
   }
 
-  /** Each job forgets what the last one learnt, and waits for the worker anew. */
+  /** Each job tries the worker again, since nothing else would show that it has recovered. */
   @Test
   @Tag("known-bug")
   void slowWorkerThatOneJobLeftOutDoesNotDelayTheNext() {
@@ -604,6 +604,52 @@ class JobFateTest {
     await(() -> count("moved") + count("recovery") > 0);
     assertThat(job.events())
         .anyMatch(each -> each.get("cause").equals(Optional.of("worker-4 is slow")));
+  }
+
+  @Test
+  void nextJobDoesNotWaitLongForAWorkerThatIsKnownToBeSlow() {
+    start(5);
+    cluster.workers().getLast().setSlowness(100);
+    Job busy = rounds(_ -> IntStream.range(0, 50).forEach(_ -> world.compute()));
+    run(busy);
+    await(() -> count("moved") + count("recovery") > 0);
+    finishes();
+    mayEnd = false;
+    long began = world.eventQueue().now();
+
+    run(busy);
+
+    await(() -> count("round") > 0);
+    assertThat(world.eventQueue().now() - began).isLessThan(15 * SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void crashesUnderEarlierLeadersCountUntilAResume(int roundsBefore) {
+    start(3);
+    int[] crashes = {0};
+    run(
+        (tables, _) -> {
+          var idle = tables.kernel("idle", _ -> {});
+          return controller -> {
+            IntStream.range(0, roundsBefore).forEach(_ -> controller.round(idle));
+            sleep(5 * SECOND);
+            crashes[0]++;
+            endChildren(world.currentMachine(), "crashed");
+          };
+        });
+
+    for (int expected : new int[] {3, 6}) {
+      while (crashes[0] < 10 && !job.state().stopped()) {
+        int before = crashes[0];
+        await(() -> crashes[0] > before || job.state().stopped());
+        world.eventQueue().runFor(2 * SECOND);
+        restartLeader();
+      }
+      assertThat(crashes[0]).isEqualTo(expected);
+      assertThat(job.state()).isEqualTo(JobState.FAILED);
+      job.resume();
+    }
   }
 
   @Test

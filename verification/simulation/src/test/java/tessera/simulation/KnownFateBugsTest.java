@@ -7,9 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.protocol.JobState;
-import tessera.protocol.ProcessExit;
 import tessera.testkit.cluster.Submission;
-import tessera.testkit.world.Machine;
 
 /** Each passes only while its bug shows. */
 @Tag("known-bug")
@@ -36,33 +34,5 @@ class KnownFateBugsTest extends CountingCluster {
     await(() -> job.state() == JobState.DONE);
 
     assertThrows(AssertionError.class, () -> assertThat(kinds(job)).contains("checkpoint"));
-  }
-
-  @Test
-  void crashesUnderEarlierLeadersCount() {
-    int[] crashes = {0};
-    cluster.offer(
-        "count",
-        () ->
-            (_, _) ->
-                _ -> {
-                  crashes[0]++;
-                  world.currentMachine().process().orElseThrow().children().stream()
-                      .filter(child -> child.job().equals("count"))
-                      .findFirst()
-                      .orElseThrow()
-                      .end(new ProcessExit(ProcessExit.Cause.CRASHED, "crashed"));
-                });
-    Submission job = submit(counting(1).withArguments(List.of()));
-    Machine controller = cluster.controllers().getFirst();
-    while (crashes[0] < 5 && !job.state().stopped()) {
-      int before = crashes[0];
-      await(() -> crashes[0] > before + 1 || job.state().stopped());
-      controller.kill();
-      cluster.start(controller);
-    }
-
-    assertThrows(AssertionError.class, () -> assertThat(crashes[0]).isLessThan(5));
-    await(() -> job.state() == JobState.FAILED);
   }
 }

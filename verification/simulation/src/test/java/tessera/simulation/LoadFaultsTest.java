@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -96,6 +99,65 @@ class LoadFaultsTest {
     double seconds = Double.parseDouble(loadedIn(ending).get("seconds").orElseThrow());
     assertThat(seconds)
         .isGreaterThan(0.9 * Double.parseDouble(loadedIn(ending).get("at").orElseThrow()));
+  }
+
+  @Test
+  void readingThatSurvivorsKeepIsNotLostTime() {
+    SingleJobRun.Ending ending =
+        run(
+            "",
+            WORKERS,
+            1,
+            cluster -> world.eventQueue().after(3 * SECOND, cluster.workers().get(2)::kill));
+
+    // A sixth of what was read in three seconds, and the change of epoch.
+    assertThat(ending.events().stream().flatMap(event -> event.get("lost_seconds").stream()))
+        .singleElement()
+        .satisfies(lost -> assertThat(Double.parseDouble(lost)).isBetween(0.4, 1.5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void fileThatCannotBeSplitIsReadOnceWhileOtherWorkersKeepDying(String ids) throws IOException {
+    ByteArrayOutputStream whole = new ByteArrayOutputStream();
+    try (GZIPOutputStream zipped = new GZIPOutputStream(whole)) {
+      for (byte[] lines : files().values()) {
+        zipped.write(lines);
+      }
+    }
+    List<String> arguments = List.of("--input", LINKS, "--ids", ids);
+
+    SingleJobRun.Ending ending =
+        new SingleJobRun(
+                () -> this::declare, arguments, Map.of(LINKS + "/all.csv.gz", whole.toByteArray()))
+            .run(
+                WORKERS,
+                0,
+                1,
+                stage -> {
+                  world = stage.cluster().world();
+                  controllers = stage.cluster().controllers();
+                  for (int death = 1; death <= 8; death++) {
+                    world
+                        .eventQueue()
+                        .after(
+                            (3 + 3L * death) * SECOND, () -> replaceAnIdleWorker(stage.cluster()));
+                  }
+                })
+            .requireDone();
+
+    assertThat(ending.events())
+        .filteredOn(event -> event.kind().equals("fault"))
+        .hasSizeGreaterThan(4);
+    assertThat(parsed).isBetween(LINES, LINES + IN_FLIGHT);
+  }
+
+  private void replaceAnIdleWorker(Cluster cluster) {
+    cluster.workers().stream()
+        .filter(each -> each.process().isPresent() && !parsedOn.containsKey(each))
+        .findFirst()
+        .ifPresent(Machine::kill);
+    cluster.addWorker();
   }
 
   @Test

@@ -2,7 +2,6 @@ package tessera.simulation;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.nio.ByteBuffer;
@@ -14,14 +13,16 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.jobs.pagerank.PageRank;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.simulation.fault.LoadSteps;
 import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Disk;
@@ -143,8 +144,49 @@ class StoredLoadTest {
         .matches(event -> Double.parseDouble(event.get("seconds").orElseThrow()) < 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void jobThatKeepsLosingWorkersNoLongerWaitsForFilesForItsStore(String ids) {
+    AtomicInteger deaths = new AtomicInteger();
+    SingleJobRun.Ending ending =
+        run(
+            ids,
+            (cluster, _) -> {
+              cluster.workers().forEach(each -> each.setLag(SECOND / 50));
+              replaceWhileWriting(cluster, new SimulatedClient(cluster, "market", SECOND), deaths);
+            });
+
+    assertThat(deaths).hasValue(2);
+    assertThat(linesOf(ending)).isEqualTo(linesOf(run(ids, (_, _) -> {})));
+  }
+
+  /** Gives up after ten deaths. */
+  private static void replaceWhileWriting(
+      Cluster cluster, SimulatedClient client, AtomicInteger deaths) {
+    client.ask(
+        new Request.Describe(),
+        reply -> {
+          boolean strikes =
+              deaths.get() < 10
+                  && ((Reply.Described) reply)
+                      .status().jobs().stream()
+                          .flatMap(job -> job.step().stream())
+                          .anyMatch(step -> step.place().endsWith("writing partitions"));
+          if (strikes) {
+            cluster.workers().get(deaths.getAndIncrement()).kill();
+            cluster.addWorker();
+            cluster.workers().getLast().setLag(SECOND / 50);
+          }
+          cluster
+              .world()
+              .eventQueue()
+              .after(
+                  strikes ? SECOND / 2 : SECOND / 200,
+                  () -> replaceWhileWriting(cluster, client, deaths));
+        });
+  }
+
   @Test
-  @Tag("known-bug")
   void loadThatIsDoneAgainCountsAsLost() {
     AtomicLong firstRound = new AtomicLong();
     SingleJobRun.Ending calm =
@@ -164,7 +206,7 @@ class StoredLoadTest {
 
     double delay = number(ending, "loaded", "at") - usual;
     double lost = number(ending, "recovery", "lost_seconds");
-    assertThrows(AssertionError.class, () -> assertThat(lost).isGreaterThan(0.9 * delay));
+    assertThat(lost).isGreaterThan(0.9 * delay);
   }
 
   private static double number(SingleJobRun.Ending ending, String kind, String field) {

@@ -75,6 +75,7 @@ public final class DriverEpoch {
    * @param listing the pages of the recorded {@link InputListing}, if there is one
    * @param doubtsListing whether a worker has missed a file since the last load
    * @param inputIsSaved whether the checkpoint holds the input
+   * @param losesWorkersOften whether recoveries take much of the job's time
    */
   public record Start(
       Optional<JobMetadata.Inputs> inputs,
@@ -82,6 +83,7 @@ public final class DriverEpoch {
       boolean doubtsListing,
       boolean hasCheckpoint,
       boolean inputIsSaved,
+      boolean losesWorkersOften,
       int historyEntries) {}
 
   /**
@@ -120,6 +122,7 @@ public final class DriverEpoch {
   private final List<CompletableFuture<Boolean>> besideLoad = new ArrayList<>();
   private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
   private boolean resumesLoad;
+  private boolean losesWorkersOften;
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false, 0);
 
@@ -211,6 +214,7 @@ public final class DriverEpoch {
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */
   private DriverMessage.Loaded load(Start start) throws IOException {
+    losesWorkersOften = start.losesWorkersOften;
     resumesLoad = !start.listing.isEmpty() || start.inputs.isPresent();
     FileStore files = asListed(environment.files(), start);
     InputSaving saving = new InputSaving(job, plan, environment);
@@ -435,12 +439,20 @@ public final class DriverEpoch {
 
             // Another build may parse the same files otherwise.
             .map(layout -> "%s/%08x.%d".formatted(layout.results(), Frames.BUILD, input))
-            .map(prefix -> new StorePlace(prefix, resumesLoad));
+            .map(prefix -> new StorePlace(prefix, resumesLoad, !losesWorkersOften));
       }
 
       @Override
       public void progressed(long parts) {
         leader.tell(new DriverMessage.LoadProgressed(parts));
+      }
+
+      @Override
+      public void beginning(Section section) {
+        List<Long> parts = section.parts().stream().map(part -> part + input).toList();
+        leader.tell(
+            new DriverMessage.LoadReached(
+                new Section(parts, section.keptNanos(), section.keptShare())));
       }
 
       @Override

@@ -235,6 +235,9 @@ public final class DriverMessage {
   /** So many more parts of the load are done, or were found to be. */
   public record LoadProgressed(long parts) implements ToLeader {}
 
+  /** The load begins a section, whose parts are those of no other input. */
+  public record LoadReached(Steps.Section section) implements ToLeader {}
+
   /** The pass {@code endsRounds} if it is likely to write the result of an iteration. */
   public record AboutToPass(boolean endsRounds) implements ToLeader {}
 

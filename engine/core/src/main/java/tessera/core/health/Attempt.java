@@ -84,6 +84,18 @@ public record Attempt(long endedTick, int members, List<String> eligible, int le
     };
   }
 
+  /** Whether a number of such attempts fails the job, however little time they take. */
+  public boolean mayBeTheJobsFault() {
+    return switch (end) {
+      case Exits exits -> exits.worst() != Cause.RESIZED;
+      case Faults faults ->
+          faults.first() instanceof Fault.OfJobIo
+              || faults.first() instanceof Fault.Refused
+              || faults.first() instanceof Fault.OfMachine;
+      case Deaths _, NoDriver _, NoRoom _ -> false;
+    };
+  }
+
   /** Whether the job could go on without those, so that others would show whose fault it was. */
   boolean isAvoidable() {
     return eligible.size() - workers().size() >= least;

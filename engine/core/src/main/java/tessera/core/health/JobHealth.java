@@ -90,6 +90,7 @@ public final class JobHealth {
   private final long budgetBytes;
   private final boolean serves;
   private final long begunTick;
+  private final List<Member> slowAtStart;
   private final Map<Member, Suspect> suspects = new LinkedHashMap<>();
 
   /** By the worker's name, which outlasts a restart. */
@@ -133,6 +134,7 @@ public final class JobHealth {
     this.budgetBytes = budgetBytes;
     this.serves = serves;
     begunTick = ledger.now();
+    slowAtStart = ledger.namedSince(Long.MIN_VALUE).stream().map(Finding::worker).toList();
   }
 
   /**
@@ -264,9 +266,15 @@ public final class JobHealth {
     // Each new epoch loads the machines and may make another look slow, so removals back off.
     int recent = removals.isActive(ledger.now()) ? removals.failures() : 0;
     Judge.Costs raised = costs.plus(abandonedSeconds + (recent < 2 ? 0 : 1 << Math.min(recent, 6)));
+    double ageSeconds = (ledger.now() - begunTick) * TICK_SECONDS;
     return spared(available, 1).stream()
         .filter(suspects::containsKey)
-        .map(worker -> Judge.decide(Objects.requireNonNull(suspects.get(worker)), raised))
+        .map(worker -> Objects.requireNonNull(suspects.get(worker)))
+        .map(
+            each ->
+                slowAtStart.contains(each.finding().worker())
+                    ? Judge.decideAgain(each, raised, ageSeconds)
+                    : Judge.decide(each, raised))
         .max(Comparator.naturalOrder())
         .orElse(Action.STAY);
   }

@@ -70,6 +70,17 @@ public final class Judge {
 
   private Judge() {}
 
+  /**
+   * As {@link #decide}, for a member that was known to be slow when the job began, so long ago. The
+   * job rolls back once it has waited for as long as all its work has taken.
+   */
+  static Action decideAgain(Suspect suspect, Costs costs, double ageSeconds) {
+    Action usual = decide(suspect, costs);
+    return usual == Action.MOVE && 2 * suspect.waitedSeconds >= ageSeconds + LEAST_MOVE_SECONDS
+        ? Action.ROLL_BACK
+        : usual;
+  }
+
   static Action decide(Suspect suspect, Costs costs) {
     double excess = suspect.waitedSeconds - LEAST_MOVE_SECONDS - costs.reloadSeconds;
     if (excess < 0) {

@@ -68,7 +68,12 @@ public final class EventLog {
     originNanos = scheduler.nowNanos() - (long) (seconds * 1e9);
   }
 
-  /** For how long the job has run. Time without a leader, or until a resume, is not counted. */
+  /** Adds time that no leader was there to count. */
+  public void advanceClock(long nanos) {
+    originNanos -= nanos;
+  }
+
+  /** The job's age, without the time until a resume, or in which the whole cluster was down. */
   public long elapsedNanos() {
     return scheduler.nowNanos() - originNanos;
   }

@@ -163,6 +163,13 @@ public final class JobMetadata {
   /** The job began with the backup of one that served, whatever its own code does. */
   public record FromBackup() {}
 
+  /**
+   * The encoded attempts that count against the job until it gets beyond this round, this much of
+   * its load or so many parts of its output. Another build gives it a fresh start.
+   */
+  public record FailedAttempts(
+      int build, List<byte[]> attempts, long round, long load, long parts) {}
+
   /** How the job stopped. */
   public record Ending(JobState state, Optional<Failure> failure) {}
 
@@ -194,6 +201,7 @@ public final class JobMetadata {
   public final MetadataEntry<Partitions> keptPartitions;
 
   public final MetadataEntry<FromBackup> fromBackup;
+  public final MetadataEntry<FailedAttempts> failedAttempts;
 
   public final EventLog events;
   public final HistoryPages historyPages;
@@ -221,6 +229,7 @@ public final class JobMetadata {
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
     fromBackup = new MetadataEntry<>(term, "from-backup-" + id, FromBackup.class);
+    failedAttempts = new MetadataEntry<>(term, "attempts-" + id, FailedAttempts.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
     listing = new RecordedListing(term, id);
     events = new EventLog(term, scheduler, "events-" + id + "-", this::log);
@@ -369,7 +378,8 @@ public final class JobMetadata {
             keptPartitions,
             checkpoint,
             publication,
-            fromBackup)
+            fromBackup,
+            failedAttempts)
         .forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);
     listing.strip(changes);

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** What {@link Stages} tells every worker's {@link StageRunner} about a step. */
@@ -26,8 +27,8 @@ sealed interface Command {
   /** Report the summaries of the tasks that you alone are told. */
   record Summarise(long stage) implements Command {}
 
-  /** Delete all results of these stages. */
-  record Drop(long[] stages) implements Command {}
+  /** Delete all results of these stages, unless workers are listed and you are not among them. */
+  record Drop(long[] stages, Optional<int[]> workers) implements Command {}
 
   /** Do the {@link StoreCommand} that you alone are told, if any, on the files with this prefix. */
   record OfStore(String prefix) implements Command {}

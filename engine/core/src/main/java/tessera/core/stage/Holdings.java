@@ -1,6 +1,8 @@
 package tessera.core.stage;
 
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -44,6 +46,17 @@ final class Holdings {
     }
   }
 
+  /** Forgets what these workers held of these stages. */
+  void remove(long[] stages, int[] workers) {
+    BitSet gone = new BitSet();
+    Arrays.stream(workers).forEach(gone::set);
+    for (long stage : stages) {
+      for (List<Holding> known : byStage.getOrDefault(stage, Map.of()).values()) {
+        known.removeIf(each -> gone.get(each.worker()));
+      }
+    }
+  }
+
   /** The result that counts. */
   Optional<Holding> of(Stage stage, int task) {
     return valid(stage, task).findFirst();
@@ -70,6 +83,14 @@ final class Holdings {
     return IntStream.range(0, stage.tasks())
         .map(task -> of(stage, task).map(Holding::worker).orElse(Stages.NOBODY))
         .toArray();
+  }
+
+  /** For how long one thread has computed the results that are held of these stages. */
+  long nanosOf(List<Long> stages) {
+    return stages.stream()
+        .flatMap(stage -> byStage.getOrDefault(stage, Map.of()).values().stream())
+        .mapToLong(known -> known.stream().mapToLong(Holding::nanos).max().orElse(0))
+        .sum();
   }
 
   /** Those that have any result. */

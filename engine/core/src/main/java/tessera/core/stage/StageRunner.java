@@ -122,9 +122,11 @@ public final class StageRunner {
           store
               .orElseThrow()
               .step(prefix, worker, placement.machines().get(worker).heapBytes(), own);
-      case Command.Drop(long[] stages) -> {
-        live.stopAll();
-        results.drop(stages);
+      case Command.Drop(long[] stages, Optional<int[]> workers) -> {
+        if (workers.isEmpty() || Arrays.stream(workers.get()).anyMatch(each -> each == worker)) {
+          live.stopAll();
+          results.drop(stages);
+        }
         yield reporting(Command.Report.EMPTY);
       }
     };

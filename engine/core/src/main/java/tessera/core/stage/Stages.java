@@ -249,6 +249,16 @@ public final class Stages {
     drop(dropped::contains);
   }
 
+  /** The same on some workers only. */
+  public void dropOn(int[] workers, Stage... stages) {
+    if (workers.length > 0) {
+      stored.awaitUploads(stages);
+      long[] dropped = Arrays.stream(stages).mapToLong(Stage::identity).toArray();
+      run(new Command.Drop(dropped, Optional.of(workers)), Map.of());
+      holdings.remove(dropped, workers);
+    }
+  }
+
   /**
    * Deletes the results of plans that were given up: those of stages that this epoch never used.
    */
@@ -266,7 +276,7 @@ public final class Stages {
   private void drop(LongPredicate which) {
     long[] stages = holdings.stages().stream().mapToLong(Long::longValue).filter(which).toArray();
     if (stages.length > 0) {
-      run(new Command.Drop(stages), Map.of());
+      run(new Command.Drop(stages, Optional.empty()), Map.of());
       holdings.stages().removeIf(which::test);
     }
   }
@@ -296,6 +306,8 @@ public final class Stages {
     for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
       List<Command.Part> parts = wave.get().parts();
       steps.doing(parts.getFirst().kind());
+      List<Long> running = parts.stream().map(Command.Part::stage).toList();
+      steps.beginning(new Steps.Section(running, holdings.nanosOf(running), 1));
       int summaryBytes =
           summarised
               .filter(stage -> stage.identity() == parts.getFirst().stage())

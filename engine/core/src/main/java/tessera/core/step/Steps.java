@@ -2,6 +2,7 @@ package tessera.core.step;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -18,8 +19,24 @@ public interface Steps {
    *
    * @param prefix the start of their locations, which no other table's have
    * @param mayHoldAny false if no earlier epoch can have written one
+   * @param worthWaitingFor false if workers are lost so often that the epoch may end before files
+   *     that only the store needs have been made
    */
-  record StorePlace(String prefix, boolean mayHoldAny) {}
+  record StorePlace(String prefix, boolean mayHoldAny, boolean worthWaitingFor) {}
+
+  /**
+   * A stretch of a load, and two bounds on how much of it earlier epochs have left done.
+   *
+   * @param parts the same for the same work in every epoch
+   * @param keptNanos how long one thread would need to make what the workers still hold of it
+   * @param keptShare the share of an interrupted attempt's work that they may still hold
+   */
+  record Section(List<Long> parts, long keptNanos, double keptShare) {
+    /** How much was not in vain of an attempt on so many threads that lasted so long. */
+    public long keptOf(long nanos, int threads) {
+      return Math.min(keptNanos / threads, (long) (keptShare * (double) nanos));
+    }
+  }
 
   /** See {@link #beside}. */
   @FunctionalInterface
@@ -63,6 +80,9 @@ public interface Steps {
    * count is the highest so far has made progress.
    */
   default void progressed(long parts) {}
+
+  /** Says that the steps from here on belong to this section, so that lost time can be told. */
+  default void beginning(Section section) {}
 
   /**
    * The version of a published table that the job is to read. It is then kept for the job.
@@ -138,6 +158,11 @@ public interface Steps {
       @Override
       public void progressed(long parts) {
         all.progressed(parts);
+      }
+
+      @Override
+      public void beginning(Section section) {
+        all.beginning(section);
       }
     };
   }

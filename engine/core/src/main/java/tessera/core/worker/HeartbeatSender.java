@@ -52,6 +52,8 @@ final class HeartbeatSender {
   private int heartbeatTicks = 1;
   private long tick;
   private long directedTick;
+  private long term;
+  private long leaderlessTicks;
   private long sentTick;
   private boolean sentDirectly;
 
@@ -121,6 +123,10 @@ final class HeartbeatSender {
         .forEach(heartbeatRelays::reset);
     route = directive.route();
     heartbeatTicks = directive.heartbeatTicks();
+    if (term != 0 && term != directive.version().term()) {
+      leaderlessTicks = tick - directedTick;
+    }
+    term = directive.version().term();
     directedTick = tick;
     lastWorkedTicks.keySet().retainAll(route.heartbeatRelays());
     for (String heartbeatRelay : route.heartbeatRelays()) {
@@ -134,6 +140,11 @@ final class HeartbeatSender {
         heartbeatRelays.reset(heartbeatRelay);
       }
     }
+  }
+
+  /** See {@link Message.Heartbeat}. */
+  long leaderlessMillis() {
+    return leaderlessTicks * Ticks.LENGTH.toMillis();
   }
 
   /** Something came straight from a controller. */

@@ -114,7 +114,8 @@ public final class WorkerNode {
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
             store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem(),
-            notice.isGiven()));
+            notice.isGiven(),
+            heartbeats.leaderlessMillis()));
   }
 
   private void directed(Message.Directive directive) {

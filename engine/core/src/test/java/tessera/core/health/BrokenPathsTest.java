@@ -81,7 +81,8 @@ class BrokenPathsTest {
             List.of(progress),
             List.of(),
             "",
-            false));
+            false,
+            0));
   }
 
   private List<Member> culprits() {

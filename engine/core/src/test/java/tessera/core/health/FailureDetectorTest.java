@@ -81,7 +81,8 @@ class FailureDetectorTest {
         List.of(),
         List.of(),
         "",
-        false);
+        false,
+        0);
   }
 
   private static List<Member> workers(int count) {

@@ -106,6 +106,7 @@ public final class FakeCluster {
             List.of(progress),
             List.of(),
             "",
-            false));
+            false,
+            0));
   }
 }

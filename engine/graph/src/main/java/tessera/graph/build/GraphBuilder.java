@@ -145,7 +145,7 @@ public final class GraphBuilder {
   }
 
   /** Of a worker that owns these partitions. */
-  public Inventory inventory(int[] partitions, boolean shortOfDisk) {
+  public Inventory inventory(int[] partitions, int[] shortOfDisk) {
     List<EdgePartition> complete = graph.partitions();
     List<EdgePartition> routed =
         Stream.concat(complete.stream(), drafts.stream().flatMap(draft -> draft.members().stream()))

@@ -18,7 +18,7 @@ import tessera.graph.ids.Bits;
  * @param progress how much of those is done
  * @param vertices those of the complete groups
  * @param costs by partition of the complete groups, its work
- * @param shortOfDisk whether the results of tasks take room that some worker's rounds need
+ * @param shortOfDisk the workers on which the results of tasks take room that the rounds need
  */
 public record Inventory(
     int[] missing,
@@ -30,7 +30,7 @@ public record Inventory(
     long vertices,
     long edges,
     Map<Integer, Long> costs,
-    boolean shortOfDisk) {
+    int[] shortOfDisk) {
   public Inventory with(Inventory other) {
     Map<Integer, Long> allCosts = new TreeMap<>(costs);
     allCosts.putAll(other.costs);
@@ -46,7 +46,7 @@ public record Inventory(
         vertices + other.vertices,
         edges + other.edges,
         allCosts,
-        shortOfDisk || other.shortOfDisk);
+        both(shortOfDisk, other.shortOfDisk));
   }
 
   /** Whether rounds can run. */

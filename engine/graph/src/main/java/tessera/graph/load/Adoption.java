@@ -88,7 +88,8 @@ final class Adoption {
   private void fetch(
       Handover handover, int giver, BiPredicate<Offer, Integer> usedByRounds, TaskThread thread) {
     Stock stock = stockOf(giver, moveOf(handover), thread);
-    Predicate<Offer> isPartition = each -> stock.byPartition.contains(each.stage());
+    byPartition.addAll(stock.byPartition);
+    Predicate<Offer> isPartition = each -> byPartition.contains(each.stage());
     Set<Integer> withFiles =
         stock.results.stream()
             .filter(each -> each.stage() == filesStage)
@@ -100,7 +101,6 @@ final class Adoption {
             .filter(each -> handover.nextOwners()[each.task()] == handover.worker())
             .filter(each -> each.stage() == filesStage || !withFiles.contains(each.task()))
             .toList();
-    byPartition.addAll(stock.byPartition);
     copies.fetch(handover, giver, partitions, thread);
     IntPredicate share = handover.shareOf(giver);
     List<Offer> others =

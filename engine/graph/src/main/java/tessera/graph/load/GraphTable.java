@@ -98,6 +98,9 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** How many partitions the latest step had. */
   private int partitions = 1;
 
+  /** This worker's number in that step. */
+  private int rank;
+
   /** The job's tables on the vertices take so many bytes for each, which the graph leaves free. */
   public GraphTable(
       Graph handle,
@@ -212,6 +215,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   @Override
   public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
     partitions = placement.partitions();
+    rank = worker;
     if (settled) {
       settled = false;
       adoption.forgetMoves();
@@ -276,6 +280,8 @@ public final class GraphTable implements KernelInput, KeyRanges {
       boolean urgent = handover.isLeaving(handover.worker());
       writeFiles(each -> dropped.get(each) && !(urgent && holdsResultOf(each)), threads);
     } else if (handover.isSpare()) {
+      // What is built already must not stay without a copy while the lost part is made again.
+      adoption.fetch(handover, usedByRounds, threads);
       adoption.await(() -> drafting || settled, threads);
     }
     adoption.fetch(handover, usedByRounds, threads);
@@ -374,11 +380,11 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   private Inventory inventory(int[] owned) {
-    return builder().inventory(owned, isShortOfDisk());
+    return builder().inventory(owned, shortOfDisk(rank));
   }
 
-  /** Whether the results of tasks take room on this worker's disk that the rounds need. */
-  public boolean isShortOfDisk() {
+  /** This worker's number, if the results of tasks take room on its disk that the rounds need. */
+  public int[] shortOfDisk(int worker) {
     long kept = runner.diskBytes();
     long wanted =
         Stream.ofNullable(builder)
@@ -389,7 +395,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
                             * each.vertices().count()
                         + each.edges())
             .sum();
-    return kept > 0 && Math.min(kept, wanted) > files.freeBytes();
+    return kept > 0 && Math.min(kept, wanted) > files.freeBytes() ? new int[] {worker} : new int[0];
   }
 
   /** A worker may hold edges of other files, or that were cut otherwise. */

@@ -60,6 +60,11 @@ final class Loader {
 
   static final String WRITING_FILES = "writing partitions";
 
+  // The sections of a load that are not tasks.
+  private static final int DRAFTING = 0;
+  private static final int EXCHANGING = 1;
+  private static final int WRITING = 2;
+
   /** The name, among a load's counts, of the number of vertices. */
   private static final String VERTICES = "vertices";
 
@@ -386,6 +391,7 @@ final class Loader {
         new Command.Survey(layout.partitioning, layout.hasWeights, ReadSummary.idTypeIn(counts));
     Inventory held = run(survey);
     steps.progressed(held.progress());
+    double heldShare = 1 - (double) held.missing().length / placement.partitions();
     if (!held.isComplete()) {
       steps.onOwners();
       if (held.missing().length > 0) {
@@ -396,20 +402,33 @@ final class Loader {
         fetch(held.missing(), files, layout.partitioning, rows);
       }
       steps.doing(LAYING_OUT);
+      beginning(DRAFTING, files, heldShare);
       held = run(new Command.Draft(built(layout.partitioning).identity()));
     }
     if (!held.isComplete()) {
+      beginning(EXCHANGING, files, heldShare);
       steps.run(encode(new Command.ExchangeKeys(held.exchange())), Map.of());
       held = run(new Command.ReplyToKeys());
     }
-    // A worker that gets notice has no time to write files, so it hands over the rows.
-    if (!keepsRows(input) && (steps.store().isPresent() || held.shortOfDisk())) {
-      stages.drop(built(layout.partitioning));
+    Stage built = built(layout.partitioning);
+    // The rows stand in for files that there is no time to write: after a notice, or between
+    // deaths.
+    boolean storesFiles =
+        !keepsRows(input) && steps.store().filter(Steps.StorePlace::worthWaitingFor).isPresent();
+    if (storesFiles) {
+      stages.drop(built);
+    } else if (!keepsRows(input)) {
+      stages.dropOn(held.shortOfDisk(), built);
     }
-    if (storeFiles(files) || held.shortOfDisk()) {
-      makeRoom(survey, keepsRows(input) ? built(layout.partitioning) : files);
+    if ((storesFiles && storeFiles(files)) || held.shortOfDisk().length > 0) {
+      makeRoom(survey, keepsRows(input) ? built : files, storesFiles);
     }
     return held;
+  }
+
+  private void beginning(int section, Stage files, double keptShare) {
+    List<Long> parts = List.of(Stage.hash(files.identity(), section));
+    steps.beginning(new Steps.Section(parts, Long.MAX_VALUE, keptShare));
   }
 
   /** Brings each missing partition's files to its owner, or else its rows. */
@@ -430,13 +449,14 @@ final class Loader {
     }
   }
 
-  /** If the job has a store, has the files written that it lacks. Says whether there were any. */
+  /** Has the files written that the job's store lacks. Says whether there were any. */
   private boolean storeFiles(Stage files) {
     // An epoch that has needed nothing from the store must not wait for it.
-    boolean looks = !keepsRows(input) && (isFirstLoad || stages.knowsStore());
+    boolean looks = isFirstLoad || stages.knowsStore();
     int[] wanted = looks ? stages.wantedForCopies(files) : new int[0];
     if (wanted.length > 0) {
       steps.doing(WRITING_FILES);
+      beginning(WRITING, files, 1 - (double) wanted.length / placement.partitions());
       run(new Command.WriteFiles(wanted));
       stages.refresh(files);
     }
@@ -444,18 +464,22 @@ final class Loader {
     return wanted.length > 0;
   }
 
-  /** Partitions go first. Without the rows, a death may have all of the input read again. */
-  private void makeRoom(Command survey, Stage partitions) {
-    if (run(survey).shortOfDisk()) {
-      stages.drop(partitions);
-      if (!finalRows.isEmpty() && run(survey).shortOfDisk()) {
-        steps.note(
-            "a worker is short of disk, so the parsed input is not kept; a recovery may read all of it again");
-        stages.drop(finalRows.stream().map(RowStage::stage).toArray(Stage[]::new));
-        // There may now be room for files on their way to the store.
-        if (storeFiles(partitions)) {
-          stages.drop(partitions);
-        }
+  /** On the disks that are short. Partitions go first, since a death has lost rows read again. */
+  private void makeRoom(Command survey, Stage partitions, boolean storesFiles) {
+    int[] full = run(survey).shortOfDisk();
+    // A graph is saved from its partitions' rows, so those are no spare.
+    if (input.use() != GraphInput.Use.SAVE) {
+      stages.dropOn(full, partitions);
+    }
+    int[] stillFull =
+        full.length == 0 || finalRows.isEmpty() ? new int[0] : run(survey).shortOfDisk();
+    if (stillFull.length > 0) {
+      steps.note(
+          "a worker is short of disk, so it does not keep the input that it parsed; a recovery may read that again");
+      stages.dropOn(stillFull, finalRows.stream().map(RowStage::stage).toArray(Stage[]::new));
+      // There may now be room for files on their way to the store.
+      if (storesFiles && storeFiles(partitions)) {
+        stages.dropOn(full, partitions);
       }
     }
   }

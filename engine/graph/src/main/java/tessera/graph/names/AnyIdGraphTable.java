@@ -428,9 +428,7 @@ public final class AnyIdGraphTable implements KernelInput {
 
     /** What was read is kept only to spare a recovery the parsing, so it yields to a full disk. */
     private void announce(Dictionary.Layout layout, NameScan read, Optional<String> checked) {
-      if (WorkerNames.announce(steps.tagged(NAMES_STEP), layout, checked)) {
-        read.drop();
-      }
+      read.dropOn(WorkerNames.announce(steps.tagged(NAMES_STEP), layout, checked));
     }
   }
 }

@@ -136,10 +136,10 @@ final class NameScan implements Numbering.Source {
     return summaries == null ? listed().read().summaries() : summaries;
   }
 
-  /** Deletes the runs, if this epoch has had to do with them. */
-  void drop() {
+  /** Deletes these workers' runs, if this epoch has had to do with them. */
+  void dropOn(int[] workers) {
     if (scan != null) {
-      stages.drop(scan.stage());
+      stages.dropOn(workers, scan.stage());
     }
   }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.core.input.LocalFiles;
@@ -33,7 +34,7 @@ final class WorkerNames {
 
     /**
      * Workers learn where the dictionary is, and fetch the names of their hot vertices. They report
-     * whether any is short of disk.
+     * which of them are short of disk.
      *
      * @param checked if present, the list in which each of their vertices must have a name
      */
@@ -55,11 +56,11 @@ final class WorkerNames {
     server = new DictionaryServer(edges.runner());
   }
 
-  /** In the driver. Returns whether a worker is short of disk. */
-  static boolean announce(Steps steps, Dictionary.Layout layout, Optional<String> checked) {
+  /** In the driver. Returns the workers that are short of disk. */
+  static int[] announce(Steps steps, Dictionary.Layout layout, Optional<String> checked) {
     steps.run(Wire.encode(Command.class, new Command.Serve()), Map.of());
     byte[] locate = Wire.encode(Command.class, new Command.Locate(layout, checked));
-    return Wire.decode(Boolean.class, steps.run(locate, Map.of()));
+    return Wire.decode(int[].class, steps.run(locate, Map.of()));
   }
 
   /** Whether a result is a bucket of the dictionary, and this epoch asks that worker for it. */
@@ -102,12 +103,16 @@ final class WorkerNames {
 
       @Override
       public byte[] finish(TaskThreads threads) {
-        return Wire.encode(Boolean.class, edges.isShortOfDisk());
+        return Wire.encode(int[].class, edges.shortOfDisk(worker));
       }
 
       @Override
       public byte[] combine(byte[] report, byte[] other) {
-        return Wire.combine(Boolean.class, report, other, Boolean::logicalOr);
+        return Wire.combine(
+            int[].class,
+            report,
+            other,
+            (one, two) -> IntStream.concat(Arrays.stream(one), Arrays.stream(two)).toArray());
       }
     };
   }

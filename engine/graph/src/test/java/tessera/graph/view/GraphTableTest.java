@@ -312,6 +312,41 @@ class GraphTableTest {
   }
 
   @Test
+  void workersWithRoomKeepTheirRowsThoughAnotherIsShort() throws IOException {
+    for (int i = 0; i < 60_000; i++) {
+      source.add(random.nextInt(6_000), random.nextInt(6_000));
+    }
+    List<GraphTable> workers = new ArrayList<>(workers(3));
+    try (LocalFiles _ = files) {
+      files = filesWithFree(0);
+      workers.addAll(workers(1));
+      Loaded loaded = table().load(new FakeSteps(workers, evenly(12, 4), random), Optional.empty());
+      assertThat(workers.getLast().runner().diskBytes()).isLessThan(20_000);
+
+      source.edgesRead = 0;
+      FakeSteps steps = new FakeSteps(workers.subList(0, 3), evenly(12, 3), random);
+      table().load(steps, Optional.of(loaded));
+      assertThat(source.edgesRead).isBetween(13_000L, 17_000L);
+      new Probe(source, input).check(steps);
+    }
+  }
+
+  @Test
+  void rowsThatAreToBeSavedStayOnADiskThatIsShort() throws IOException {
+    files = filesWithFree(0);
+    input = new GraphInput("links", Optional.empty(), false, false, Use.SAVE);
+    IntStream.range(0, 1000).forEach(i -> source.add(i, 999 - i));
+    List<GraphTable> workers = workers(1);
+    table().load(new FakeSteps(workers, evenly(1, 1), random), Optional.empty());
+
+    long edges = 0;
+    for (var rows = workers.getFirst().rowsOf(0).open(true, () -> {}); rows.next(); ) {
+      edges += rows.batch().edges();
+    }
+    assertThat(edges).isEqualTo(1000);
+  }
+
+  @Test
   void partitionsAreTheSameWhoeverStoleTasks() throws IOException {
     for (int i = 0; i < 200_000; i++) {
       source.add(i / 10, random.nextInt(40_000));

@@ -19,9 +19,11 @@ import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Failure;
 import tessera.protocol.Fault;
+import tessera.protocol.Frames;
 import tessera.protocol.Member;
 import tessera.protocol.ProcessExit;
 import tessera.protocol.ProcessExit.Cause;
+import tessera.protocol.Wire;
 
 /**
  * A job's attempts since its last progress. It takes down the facts of each {@link Setback}, and
@@ -30,6 +32,9 @@ import tessera.protocol.ProcessExit.Cause;
  * <p>Progress is a round that no attempt has reached before, more of the first load or of the
  * output than any has had, or a serving job that has nothing left to do. Rounds count anew once the
  * job has lost its checkpoint.
+ *
+ * <p>Attempts that may be the job's own fault are recorded, so that they count under the next
+ * leader too. That one waits for an outage afresh.
  */
 final class Attempts {
   /** On a large cluster an epoch outlives a machine's fault by this long, to hear of others. */
@@ -37,6 +42,9 @@ final class Attempts {
 
   /** A serving job may wait for an outage without end, and the oldest then add nothing. */
   private static final int MAX_REMEMBERED = 2048;
+
+  /** More than any rule allows a job. */
+  private static final int MAX_RECORDED = 16;
 
   private final TickClock clock;
   private final JobMetadata metadata;
@@ -68,6 +76,11 @@ final class Attempts {
     this.metadata = metadata;
     this.health = health;
     this.members = members;
+    metadata
+        .failedAttempts
+        .get()
+        .filter(earlier -> earlier.build() == Frames.BUILD)
+        .ifPresent(this::inherit);
   }
 
   void epochBegan() {
@@ -90,16 +103,26 @@ final class Attempts {
     if (epoch.round() > regainedRound || parts > mostParts) {
       regainedRound = Math.max(regainedRound, epoch.round());
       mostParts = Math.max(mostParts, parts);
-      sinceProgress.clear();
+      forget();
     }
     savedRound = checkpointRound();
     if (epoch.round() > furthestRound || load > furthestLoad || epoch.isIdle()) {
       furthestLoad = Math.max(furthestLoad, load);
       furthestRound = Math.max(furthestRound, epoch.round());
-      sinceProgress.clear();
+      forget();
       if (restored) {
         members.sufficed(epoch.members());
       }
+    }
+  }
+
+  /** The job has got further, or has failed and may be resumed. */
+  void forget() {
+    sinceProgress.clear();
+    if (metadata.failedAttempts.get().isPresent()) {
+      Term.Changes changes = new Term.Changes();
+      metadata.failedAttempts.clear(changes);
+      metadata.term.write(changes);
     }
   }
 
@@ -117,6 +140,9 @@ final class Attempts {
         setback.end() instanceof Attempt.Deaths ? 0 : Math.max(regainedLoad, epoch.loadProgress());
     Decision decision = Fate.decide(sinceProgress, patience());
     if (decision instanceof Decision.Retry retry) {
+      if (sinceProgress.getLast().mayBeTheJobsFault()) {
+        record();
+      }
       retry.pardoned().forEach(health::pardon);
       boolean small = retry.remedy() == Decision.Remedy.LEAVE_OUT_SMALL_WORKERS;
       Map<String, String> reasons = new LinkedHashMap<>();
@@ -129,6 +155,34 @@ final class Attempts {
     return decision;
   }
 
+  /** With how far the job had got, since the next leader would take any round for a new one. */
+  private void record() {
+    List<byte[]> latest =
+        sinceProgress.reversed().stream()
+            .filter(Attempt::mayBeTheJobsFault)
+            .limit(MAX_RECORDED)
+            .map(each -> Wire.encode(Attempt.class, each))
+            .toList();
+    metadata.term.write(
+        metadata.failedAttempts.changeTo(
+            new JobMetadata.FailedAttempts(
+                Frames.BUILD, latest.reversed(), regainedRound, furthestLoad, mostParts)));
+  }
+
+  private void inherit(JobMetadata.FailedAttempts earlier) {
+    for (byte[] encoded : earlier.attempts()) {
+      Attempt old = Wire.decode(Attempt.class, encoded);
+      sinceProgress.add(
+          new Attempt(clock.now(), old.members(), old.eligible(), old.least(), old.end()));
+    }
+    furthestRound = earlier.round();
+    regainedRound = earlier.round();
+    furthestLoad = earlier.load();
+    mostParts = earlier.parts();
+    savedRound = checkpointRound();
+    checkpointAtStart = checkpoint();
+  }
+
   private Patience patience() {
     return Patience.of(
         metadata.job().serves(),
@@ -136,7 +190,8 @@ final class Attempts {
         Term.of(metadata.id) < metadata.term.version().term());
   }
 
-  Setback deaths(List<Member> workers) {
+  Setback deaths(Epoch epoch, List<Member> workers) {
+    epoch.rebalancing.membersDied();
     members.experience.workersDied();
     String cause = Epoch.names(workers) + " stopped answering";
     Map<Member, String> reasons = new LinkedHashMap<>();

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.core.driver.EventFields;
 import tessera.core.metadata.JobMetadata;
@@ -23,17 +24,25 @@ final class Downtime {
   private final Scheduler scheduler;
   private final JobMetadata metadata;
   private @Nullable Interruption interruption;
-  private long epochEndedNanos;
 
-  /** For how much of the interruption the job has had no epoch. */
-  private long stoppedNanos;
+  /** For how long the cluster had no leader before this one, until that has been counted. */
+  private LongSupplier leaderlessNanos;
+
+  /** Whether the job has yet to be ready for its first round. */
+  private boolean inFirstLoad;
+
+  final RepeatedLoad load = new RepeatedLoad();
 
   /** The cause says what interrupted the job, if it has run before. */
-  Downtime(Scheduler scheduler, JobMetadata metadata, String cause) {
+  Downtime(Scheduler scheduler, JobMetadata metadata, String cause, LongSupplier leaderlessNanos) {
     this.scheduler = scheduler;
     this.metadata = metadata;
+    this.leaderlessNanos = leaderlessNanos;
+    inFirstLoad = metadata.inputs.get().isEmpty();
     if (metadata.ending.get().isEmpty() && metadata.owners.get().isPresent()) {
       blame(cause);
+      load.epochBegan(scheduler.nowNanos());
+      load.epochEnded(scheduler.nowNanos());
     }
   }
 
@@ -61,13 +70,22 @@ final class Downtime {
     return "moving partitions: " + cause;
   }
 
+  /** Its workers have followed this leader, and so have said for how long they had none. */
   void epochBegan() {
-    stoppedNanos += isOn() ? scheduler.nowNanos() - epochEndedNanos : 0;
+    if (interruption != null) {
+      long nanos = leaderlessNanos.getAsLong();
+      metadata.events.advanceClock(nanos);
+      load.lose(nanos);
+      interruption =
+          new Interruption(interruption.cause, interruption.fault, interruption.sinceNanos - nanos);
+    }
+    leaderlessNanos = () -> 0;
+    load.epochBegan(scheduler.nowNanos());
   }
 
   /** An epoch has ended, by a fault or by choice. Of several faults, the first is the cause. */
   void began(String cause, boolean fault) {
-    epochEndedNanos = scheduler.nowNanos();
+    load.epochEnded(scheduler.nowNanos());
     if (fault) {
       metadata.events.add("fault", Field.of("cause", cause));
     }
@@ -78,7 +96,6 @@ final class Downtime {
 
   /** Attributes the whole interruption to this fault, whatever began it. */
   void blame(String cause) {
-    epochEndedNanos = interruption == null ? scheduler.nowNanos() : epochEndedNanos;
     long sinceNanos = interruption == null ? scheduler.nowNanos() : interruption.sinceNanos;
     interruption = new Interruption(cause, true, sinceNanos);
   }
@@ -104,7 +121,7 @@ final class Downtime {
           EventFields.withSlowest(fields, slowestWorker));
     }
     interruption = null;
-    stoppedNanos = 0;
+    inFirstLoad = false;
   }
 
   /** The last round that reached its barrier, under any leader. */
@@ -114,10 +131,12 @@ final class Downtime {
 
   /**
    * How long ago the job was last where it is now. That covers the work that must be repeated, the
-   * detection of the fault, and the recovery. A first load keeps its work, and so has lost only the
-   * time in which it had no epoch.
+   * detection of the fault, and the recovery.
    */
   private long lostNanos(long round) {
+    if (inFirstLoad) {
+      return load.lostNanos(scheduler.nowNanos());
+    }
     double keptSeconds =
         metadata
             .events
@@ -125,7 +144,7 @@ final class Downtime {
             .flatMap(each -> each.get("at"))
             .map(Double::parseDouble)
             .orElse(0.0);
-    return Math.max(stoppedNanos, metadata.events.elapsedNanos() - (long) (keptSeconds * 1e9));
+    return metadata.events.elapsedNanos() - (long) (keptSeconds * 1e9);
   }
 
   /** The round that the job was at when it had an event, or -1 if the event does not say. */

@@ -85,6 +85,7 @@ final class Epoch {
   private final ProcessPool.Lease driver;
   private final EpochPlan plan;
   private final Stalls stalls;
+  private final RepeatedLoad repeatedLoad;
 
   /** Has every member, also one that owns nothing. */
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
@@ -119,7 +120,9 @@ final class Epoch {
       BrokenPaths paths,
       Rebalancing rebalancing,
       EpochPublishedTables tables,
+      RepeatedLoad repeatedLoad,
       ProcessPool.Lease driver) {
+    this.repeatedLoad = repeatedLoad;
     this.metadata = metadata;
     this.barrier = barrier;
     this.checkpoints = checkpoints;
@@ -148,6 +151,7 @@ final class Epoch {
             metadata.listing.isDoubted(),
             from.isPresent(),
             from.filter(Manifest::hasInput).isPresent(),
+            rebalancing.areLossesFrequent(),
             history.size());
     send(new DriverMessage.RunEpoch(barrier.epoch, plan, start));
   }
@@ -228,6 +232,7 @@ final class Epoch {
             taken -> send(new DriverMessage.CallsTaken(taken, tables.isAnyFollowedOutdated())));
       }
       case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
+      case DriverMessage.LoadReached(var section) -> repeatedLoad.began(section, members(), now());
       case DriverMessage.OnOwners _ -> rebalancing.ownersHaveBegun();
       case DriverMessage.AboutToPass(boolean endsRounds) -> {
         nextIsPass = true;

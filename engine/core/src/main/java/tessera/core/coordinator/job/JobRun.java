@@ -167,7 +167,8 @@ public final class JobRun implements Launcher.Listener {
   private void handle(Epoch.Outcome outcome) {
     switch (outcome) {
       case Epoch.Restored(var result, String slowestWorker) -> restored(result, slowestWorker);
-      case Epoch.Deaths(var workers) -> recoverOrFail(attempts.deaths(workers));
+      case Epoch.Deaths(var workers) ->
+          recoverOrFail(attempts.deaths(epoch().orElseThrow(), workers));
       case Epoch.Fault(String cause) -> epochFailed(cause);
       case Epoch.Move(String cause) -> replaceEpoch(cause, false);
       case Epoch.ExecutorsExited(String place, var exits) ->
@@ -370,6 +371,7 @@ public final class JobRun implements Launcher.Listener {
 
   private void fail(Failure failure, List<String> workers) {
     end(notRunning());
+    attempts.forget();
     completion.fail(failure, workers);
   }
 

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
@@ -78,7 +79,7 @@ public final class Jobs {
 
   public void inherit() {
     JobMetadata.inherited(term, environment.scheduler())
-        .forEach(metadata -> add(metadata, "a new controller took over"));
+        .forEach(metadata -> add(metadata, "a new controller took over", this::leaderlessNanos));
     storageCleanup.inherit();
   }
 
@@ -88,6 +89,19 @@ public final class Jobs {
    * @param cause what interrupted the job, if it has run before
    */
   public JobRun add(JobMetadata metadata, String cause) {
+    return add(metadata, cause, () -> 0);
+  }
+
+  /** As the worker saw it that was without a leader for the shortest time; 0 if all are new. */
+  private long leaderlessNanos() {
+    return failureDetector.heartbeats().stream()
+        .filter(each -> each.seen().term() == term.version().term() && each.leaderlessMillis() > 0)
+        .mapToLong(each -> each.leaderlessMillis() * 1_000_000)
+        .min()
+        .orElse(0);
+  }
+
+  private JobRun add(JobMetadata metadata, String cause, LongSupplier leaderlessNanos) {
     Dataset dataset = store.dataset(metadata.id);
     var completion = new JobCompletion(environment, catalog, storageCleanup, metadata, dataset);
     // Tests make the pages small, so that short histories have some too.
@@ -98,7 +112,7 @@ public final class Jobs {
     var health =
         new JobHealth(ledger, metadata.id, metadata.spec().memoryBytes(), metadata.job().serves());
     var executors = new ExecutorAllocation(failureDetector, clock, metadata, health);
-    var downtime = new Downtime(environment.scheduler(), metadata, cause);
+    var downtime = new Downtime(environment.scheduler(), metadata, cause, leaderlessNanos);
     var readiness =
         new Readiness(
             failureDetector,
@@ -111,7 +125,15 @@ public final class Jobs {
     var members = new EpochMembers(clock, ranks, metadata, executors, health, experience);
     JobRun.EpochFactory epochs =
         (driver, onFailure) ->
-            newEpoch(metadata, checkpoints, executors, health, members, driver, onFailure);
+            newEpoch(
+                metadata,
+                checkpoints,
+                executors,
+                health,
+                members,
+                downtime.load,
+                driver,
+                onFailure);
     JobRun job =
         new JobRun(
             clock,
@@ -134,6 +156,7 @@ public final class Jobs {
       ExecutorAllocation executors,
       JobHealth health,
       EpochMembers members,
+      RepeatedLoad repeatedLoad,
       Launcher.Listener driver,
       Consumer<Failure> onFailure) {
     long stamp = term.nextStamp();
@@ -151,6 +174,7 @@ public final class Jobs {
         new BrokenPaths(ledger, plan.members(), stamp),
         new Rebalancing(ledger, health, metadata, barrier, checkpoints, executors, members),
         new EpochPublishedTables(catalog, store, metadata),
+        repeatedLoad,
         drivers.acquire(DriverMessage.demand(metadata.spec()), driver));
   }
 

@@ -127,7 +127,7 @@ final class Rebalancing {
     if (!loadsAll) {
       next.experience.reloaded(setUpTicks);
     }
-    lacksSpares = metadata.spec().store().isEmpty();
+    lacksSpares = true;
     keepSpares();
   }
 
@@ -142,7 +142,7 @@ final class Rebalancing {
     if (lacksSpares
         && hasInputToFetch()
         && members.size() > 1
-        && next.experience.areLossesFrequent()
+        && areLossesFrequent()
         && preparation == null
         && !barrier.isPreparing()) {
       lacksSpares = false;
@@ -152,6 +152,17 @@ final class Rebalancing {
               Assignment.understudies(metadata.owners.get().orElseThrow()),
               IntStream.range(0, members.size()).toArray(),
               restored));
+    }
+  }
+
+  boolean areLossesFrequent() {
+    return next.experience.areLossesFrequent();
+  }
+
+  /** A recovery that a death has cut short would have taken at least as long as it had lasted. */
+  void membersDied() {
+    if (!restored) {
+      next.experience.reloaded(setUpTicks);
     }
   }
 
