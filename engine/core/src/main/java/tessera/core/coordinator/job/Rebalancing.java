@@ -304,7 +304,7 @@ final class Rebalancing {
   private Optional<PendingMove> reasonToMove(Action decision, List<Member> available) {
     int least = Readiness.leastWorkers(metadata);
     if (ledger.eligible().size() < least) {
-      return stopIfAllLeave();
+      return stopIfTooFewStay();
     }
     // A move costs a serving job nothing while it has no calls, and spares its next callers.
     boolean free = metadata.job().serves() && restored && idleTicks >= Ticks.PER_SECOND;
@@ -337,12 +337,19 @@ final class Rebalancing {
     return moveIfPrepared();
   }
 
-  /** With nowhere to move, a batch job still saves its rounds, and then waits for other workers. */
-  private Optional<PendingMove> stopIfAllLeave() {
+  /**
+   * With nowhere to move, a job saves what it has, and then waits for other workers. One that
+   * serves goes on, unless its state can only be rescued by a worker that stays: repair would never
+   * catch up with its checkpoints.
+   */
+  private Optional<PendingMove> stopIfTooFewStay() {
+    boolean goesOn =
+        metadata.job().serves()
+            && (ledger.eligible().isEmpty() || !metadata.spec().store().isEmpty());
     Set<Member> withNotice = Set.copyOf(ledger.withNotice());
     List<Member> leaving = members.stream().filter(withNotice::contains).toList();
     return restored
-            && !metadata.job().serves()
+            && !goesOn
             && !leaving.isEmpty()
             && next.candidates().stream().noneMatch(withNotice::contains)
         ? unprepared(whyUnwanted(leaving), List.of())
