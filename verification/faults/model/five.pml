@@ -13,6 +13,9 @@
  * both hold it, so here it ends as soon as one does not. There are two crashes, and no other way to
  * recover: both ways at once are too many states. Members 2 and 3 are alike, so some pairs are left out.
  *
+ * With FEIGNED_END, member 0 may also take partners for dead that still hold its constraint, as
+ * behind a firewall that refuses connections. It then recovers through them only with its own disk.
+ *
  * Only members 0 and 1 are given a guard, for the reason that disks.pml gives.
  */
 #ifndef EPOCHS
@@ -25,7 +28,7 @@
 #define CRASHES 1
 #endif
 
-#define MAY_CONSTRAIN (CONSTRAINED || ONE_VOUCHER || UNKEPT_CONSTRAINT || NO_START || GOAL_RESTART_WITH_TWO_DOWN)
+#define MAY_CONSTRAIN (CONSTRAINED || FEIGNED_END || ONE_VOUCHER || UNKEPT_CONSTRAINT || NO_START || GOAL_RESTART_WITH_TWO_DOWN)
 
 #define FORGETFUL 2
 #define NOBODY 5
@@ -58,6 +61,8 @@ byte latestEpoch = 1, crashes;
 byte partners, from;
 
 #ifdef UNKEPT_CONSTRAINT
+#define ALLOWS(m, others) true
+#elif FEIGNED_END
 #define ALLOWS(m, others) true
 #else
 #define ALLOWS(m, others) ((m) != 0 || partners == 0 || (partners & (others)) != 0)
@@ -238,6 +243,12 @@ end:
 
 #define MAY_CRASH (me < FORGETFUL && crashes < CRASHES)
 
+#if FEIGNED_END
+#define MAY_FORGET (MAY_CRASH && me != 0)
+#else
+#define MAY_FORGET MAY_CRASH
+#endif
+
 #define UNTOUCHED(m) (member[m].promise == 1 && member[m].epoch == 1 && !member[m].write)
 
 inline crash() {
@@ -339,9 +350,9 @@ end:
      }
 #endif
   :: d_step { MAY_CRASH -> crash() }
-  :: d_step { MAY_CRASH -> crash(); SELF.promise = SELF.epoch }
-  :: d_step { MAY_CRASH -> crash(); SELF.promise = 1; SELF.epoch = 1; SELF.write = false }
-  :: d_step { MAY_CRASH -> crash(); SELF.promise = 0; SELF.epoch = 0; SELF.write = false }
+  :: d_step { MAY_FORGET -> crash(); SELF.promise = SELF.epoch }
+  :: d_step { MAY_FORGET -> crash(); SELF.promise = 1; SELF.epoch = 1; SELF.write = false }
+  :: d_step { MAY_FORGET -> crash(); SELF.promise = 0; SELF.epoch = 0; SELF.write = false }
   od
 }
 

@@ -164,6 +164,11 @@ public record ControllerProcess(
     }
 
     @Override
+    public boolean missedNoWrite() {
+      return ensemble.missedNoWrite();
+    }
+
+    @Override
     public String problem() {
       return disk.problem().isEmpty() ? ensemble.problem() : disk.problem();
     }

@@ -303,6 +303,11 @@ public final class Cluster {
     }
 
     @Override
+    public boolean missedNoWrite() {
+      return ensemble.missedNoWrite();
+    }
+
+    @Override
     public void resign() {
       if (machine.equals(ensemble.leader())) {
         ensemble.resign();

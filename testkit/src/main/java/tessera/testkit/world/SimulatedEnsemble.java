@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tessera.core.metadata.KnownDisks;
 import tessera.core.spi.MetadataStore;
 
 /**
@@ -46,6 +47,7 @@ public final class SimulatedEnsemble {
 
   private long leaderHeard;
   private long departures;
+  private long lostDisks;
 
   private record Candidate(
       SimulatedProcess process, Consumer<MetadataStore> lead, Runnable standBy) {}
@@ -56,8 +58,11 @@ public final class SimulatedEnsemble {
   private static final class Member {
     boolean heldBack;
 
-    /** Counts the times that it was emptied. */
+    /** Changes whenever it is emptied. */
     long id;
+
+    /** The process that was running on it, and had every write, as other disks were lost. */
+    Optional<SimulatedProcess> survivor = Optional.empty();
 
     /** What it had when it fell behind, if it has. */
     @Nullable Saved behindAt;
@@ -122,8 +127,14 @@ public final class SimulatedEnsemble {
     for (Machine controller : controllers) {
       Member member = Objects.requireNonNull(members.get(controller));
       member.behindAt = new Saved(Map.of(), 0, 0);
-      member.id++;
+      member.id = KnownDisks.newId(Long.reverse(++lostDisks));
     }
+    members.forEach(
+        (controller, member) ->
+            member.survivor =
+                controller
+                    .process()
+                    .filter(_ -> member.behindAt == null && takesWrites(controller)));
     if (upToDate() == 0) {
       Saved best =
           members.values().stream()
@@ -161,6 +172,13 @@ public final class SimulatedEnsemble {
     Map<String, Long> disks = new TreeMap<>();
     members.forEach((controller, member) -> disks.put(controller.address(), member.id));
     return disks;
+  }
+
+  /** Whether a controller has run since it outlived the last loss of disks with every write. */
+  public boolean missedNoWrite() {
+    return members.values().stream()
+        .flatMap(member -> member.survivor.stream())
+        .anyMatch(SimulatedProcess::running);
   }
 
   private int upToDate() {

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
+import tessera.core.metadata.KnownDisks;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.jobs.counters.Counters;
 import tessera.protocol.JobSpec;
@@ -300,6 +301,68 @@ class ControllerDisksTest {
 
     late.forEach(this::revive);
     assertThat(ask(new Request.ListRevoked()).toString()).contains(HALTED);
+  }
+
+  @Test
+  void olderRecordsOfFormat9AreNotServedWhileARecordedWorkerIsLate() {
+    start(1, 3, 3);
+    serve(0);
+    Map<String, byte[]> old = new HashMap<>(cluster.ensemble().metadata());
+    old.remove(KnownDisks.KEY);
+    Machine late = cluster.workers().getFirst();
+    cluster.workers().stream().skip(1).forEach(Machine::cutPower);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    world.eventQueue().runFor(3 * SECOND);
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisks(cluster.controllers().subList(0, 2));
+    cluster.ensemble().restore(old);
+    cluster.machines().stream().filter(each -> !each.equals(late)).forEach(this::revive);
+
+    assertUnanswered(new Request.ListRevoked());
+
+    revive(late);
+    assertThat(ask(new Request.ListRevoked()).toString()).contains(HALTED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void emptiedWorkersNeedNoOperatorOnlyIfTheThirdControllerSawTheOthersEnd(boolean saw) {
+    start(1, 3, 3);
+    serve(0);
+    Machine survivor = standby();
+    if (!saw) {
+      survivor.kill();
+    }
+    for (Machine worker : cluster.workers().subList(0, 2)) {
+      worker.cutPower();
+      worker.disk().erase();
+    }
+    loseDisks(allBut(survivor));
+    cluster.controllers().forEach(this::revive);
+    assertUnanswered(new Request.ListRevoked());
+
+    cluster.workers().forEach(this::revive);
+
+    if (saw) {
+      assertThat(read()).isEqualTo(acknowledged);
+    } else {
+      assertUnanswered(get());
+    }
+  }
+
+  @Test
+  void workerThatWasDrainedAndStoppedIsNotAwaited() {
+    start(1, 3, 4);
+    serve(0);
+    Machine gone = cluster.workers().getFirst();
+    assertThat(ask(new Request.Drain(cluster.nameOf(gone)))).isEqualTo(new Reply.Accepted());
+    gone.kill();
+    world.eventQueue().runFor(5 * SECOND);
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisks(cluster.controllers().subList(0, 2));
+    cluster.machines().stream().filter(each -> !each.equals(gone)).forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
   }
 
   /** Nothing that is up knows of the second revocation, or of the worker that saw it. */

@@ -120,6 +120,10 @@ public final class ControllerNode {
     return leader != null && leader.jobs.named(name).isPresent();
   }
 
+  boolean isDrained(Member worker) {
+    return leader != null && leader.health.isDrained(worker);
+  }
+
   List<Long> childPids() {
     return Stream.concat(drivers.pids().stream(), sidecars.pids().stream()).toList();
   }

@@ -3,9 +3,11 @@ package tessera.core.coordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import tessera.core.metadata.KnownDisks;
 import tessera.core.metadata.Term;
 import tessera.core.task.Ticks;
+import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
 
 /** Keeps the {@link KnownDisks} up to date during a term. Runs on the event loop. */
@@ -23,12 +25,14 @@ final class DiskRecorder {
     this.recorded = recorded;
   }
 
-  void tick(Map<String, Long> voting, List<Heartbeat> heard) {
+  /** A drained worker is forgotten as soon as it has gone. */
+  void tick(Map<String, Long> voting, List<Heartbeat> heard, Predicate<Member> drained) {
     // A leader that hears nobody learns nothing about any one worker.
     if (!heard.isEmpty()) {
       absentTicks.keySet().retainAll(recorded.workers().keySet());
       recorded.workers().keySet().forEach(disk -> absentTicks.merge(disk, 1, Integer::sum));
-      heard.forEach(each -> absentTicks.remove(each.disk()));
+      heard.forEach(
+          each -> absentTicks.put(each.disk(), drained.test(each.worker()) ? FORGOTTEN_TICKS : 0));
     }
     List<Long> gone =
         absentTicks.entrySet().stream()

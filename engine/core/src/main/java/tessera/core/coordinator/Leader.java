@@ -60,7 +60,7 @@ final class Leader {
   private final TickClock clock;
   private final Term term;
   private final FailureDetector failureDetector;
-  private final HealthLedger health;
+  final HealthLedger health;
   private final Store store;
   private final Catalog catalog;
 

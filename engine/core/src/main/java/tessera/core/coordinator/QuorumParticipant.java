@@ -26,6 +26,14 @@ public interface QuorumParticipant {
     return false;
   }
 
+  /**
+   * Whether this member saw the others end while it had every write, so that none was lost with
+   * their disks. It takes a port that refuses connections for a process that has ended.
+   */
+  default boolean missedNoWrite() {
+    return false;
+  }
+
   /** The controllers' addresses, if the ensemble is theirs. They may grow while this one runs. */
   default List<String> controllers() {
     return List.of();

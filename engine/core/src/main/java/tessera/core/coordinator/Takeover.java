@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,6 +15,7 @@ import tessera.core.metadata.RollbackMarks;
 import tessera.core.metadata.Term;
 import tessera.core.spi.MetadataStore;
 import tessera.core.task.Ticks;
+import tessera.core.upgrade.UnnamedDisks;
 import tessera.core.upgrade.WitnessRecords;
 import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
@@ -29,8 +31,11 @@ import tessera.protocol.Message.MetadataVersion;
  *
  * <p>Checking ends once a majority of the controllers is seen to have their {@link KnownDisks}.
  * Failing that, the store may lack writes, and any one worker may be the only one that knows. So
- * every known worker is awaited, however long that takes, unless an operator drains it. A leader
- * that waits writes nothing, and only tells clients whom it awaits.
+ * every known worker is awaited, however long that takes, unless an operator drains it. One that is
+ * back with an empty disk is spared that if this controller {@link
+ * QuorumParticipant#missedNoWrite}. Either sign alone can mislead: a disk may be unmounted, and a
+ * firewall may refuse connections. A leader that waits writes nothing, and only tells clients whom
+ * it awaits.
  *
  * <p>Nothing is done in a term before its first write. So every stamp is of a term in the lineage,
  * and what the term inherited is saved before any file is deleted because of it. A store that is in
@@ -99,7 +104,8 @@ final class Takeover {
       report();
     }
     if (recorder != null) {
-      recorder.tick(node.quorumParticipant.disks(), node.failureDetector.heartbeats());
+      recorder.tick(
+          node.quorumParticipant.disks(), node.failureDetector.heartbeats(), node::isDrained);
     }
   }
 
@@ -123,16 +129,20 @@ final class Takeover {
       return List.of();
     }
     KnownDisks known = term.inherited(KnownDisks.KEY, KnownDisks.class).orElse(KnownDisks.NONE);
-    if (known.mayLackWrites(node.quorumParticipant.disks(), node.controllers.addresses.size())) {
-      List<String> unheard =
-          known.workersBesides(heardSinceElection()).stream()
-              .filter(name -> !drained.contains(name))
-              .toList();
-      if (!unheard.isEmpty()) {
-        return unheard;
-      }
-      // No later leader is to await those that were drained.
+    Map<String, Long> voting = node.quorumParticipant.disks();
+    int count = node.controllers.addresses.size();
+    List<Heartbeat> heard = heardSinceElection();
+    List<String> unheard = new ArrayList<>(UnnamedDisks.awaitedWorkers(term, voting, count, heard));
+    if (known.mayLackWrites(voting, count)) {
+      KnownDisks needed =
+          node.quorumParticipant.missedNoWrite() ? known.withoutReplaced(heard) : known;
+      unheard.addAll(needed.workersBesides(heard));
+      // No later leader is to await those that were drained or replaced.
       known = KnownDisks.NONE;
+    }
+    unheard.removeAll(drained);
+    if (!unheard.isEmpty()) {
+      return unheard;
     }
     checking = null;
     record(term, known, seen.stream().mapToLong(MetadataVersion::term).max().orElse(0));

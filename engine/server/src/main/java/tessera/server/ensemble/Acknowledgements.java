@@ -2,6 +2,8 @@ package tessera.server.ensemble;
 
 import java.time.Duration;
 import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.server.util.ZxidUtils;
 import tessera.core.spi.MetadataStore.Copies;
@@ -10,7 +12,8 @@ import tessera.core.spi.MetadataStore.Copies;
  * Makes a committed write wait until three disks have it, or every member that is up. ZooKeeper
  * itself stops counting at a majority, which is three only of five members. The members that are
  * awaited are like Kafka's in-sync replicas: one joins them by acknowledging a write, and leaves
- * when its connection ends or it is too slow. Safe for any thread.
+ * when its connection ends or it is too slow. Even then it is awaited until its lease is over; see
+ * {@link WriteLeases}. Safe for any thread.
  */
 final class Acknowledgements {
   /** ZooKeeper gives a follower up a little sooner. It never gives up the leader's own disk. */
@@ -20,6 +23,11 @@ final class Acknowledgements {
   private final long[] logged;
   private final BitSet awaited = new BitSet();
   private BitSet holders = new BitSet();
+  private final Map<Integer, Long> leaseEndNanos = new HashMap<>();
+
+  /** The last transaction that was awaited. */
+  private long latest;
+
   private long departures;
   private boolean insisting;
 
@@ -42,6 +50,27 @@ final class Acknowledgements {
     notifyAll();
   }
 
+  /**
+   * Promises a member that for a while no write counts as done without it. A leader refuses if it
+   * lacks one already.
+   */
+  synchronized boolean lease(int member, boolean leading) {
+    if (leading) {
+      if (logged[member] < latest) {
+        return false;
+      }
+      holders.set(member);
+    }
+    leaseEndNanos.put(member, System.nanoTime() + WriteLeases.LENGTH.toNanos());
+    return true;
+  }
+
+  /** The member's process has ended, and has taken its lease with it. */
+  synchronized void ended(int member) {
+    leaseEndNanos.remove(member);
+    notifyAll();
+  }
+
   /** From now on no write is done before three disks have it, whoever leaves. */
   synchronized void insistOnThree() {
     insisting = true;
@@ -49,6 +78,7 @@ final class Acknowledgements {
 
   /** Waits until a committed transaction may count as done. If it still may not, returns false. */
   synchronized boolean await(long zxid, Duration patience) throws InterruptedException {
+    latest = zxid;
     long deadline = System.nanoTime() + patience.toNanos();
     while (holdersOf(zxid).cardinality() < Copies.ENOUGH
         && (insisting || awaited.stream().anyMatch(member -> logged[member] < zxid))) {
@@ -61,6 +91,12 @@ final class Acknowledgements {
         TimeUnit.NANOSECONDS.timedWait(this, nanos);
       }
     }
+    for (long nanos = leaseNanosLeft(zxid); nanos > 0; nanos = leaseNanosLeft(zxid)) {
+      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+    }
+    if (insisting && holdersOf(zxid).cardinality() < Copies.ENOUGH) {
+      return false;
+    }
     BitSet now = holdersOf(zxid);
     departures += holders.stream().allMatch(now::get) ? 0 : 1;
     holders = now;
@@ -70,6 +106,14 @@ final class Acknowledgements {
   /** As of the last transaction that was awaited. A single member hears no acknowledgements. */
   synchronized Copies copies() {
     return new Copies(Math.max(1, holders.cardinality()), logged.length, departures);
+  }
+
+  private long leaseNanosLeft(long zxid) {
+    return leaseEndNanos.entrySet().stream()
+        .filter(lease -> logged[lease.getKey()] < zxid)
+        .mapToLong(lease -> lease.getValue() - System.nanoTime())
+        .max()
+        .orElse(0);
   }
 
   private BitSet holdersOf(long zxid) {

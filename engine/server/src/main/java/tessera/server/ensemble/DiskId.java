@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.metadata.KnownDisks;
 import tessera.net.cluster.DurableFiles;
 
 /**
@@ -42,22 +43,30 @@ final class DiskId {
 
   void load() throws IOException {
     Optional<String> saved = DurableFiles.readSealed(file);
-    try (DirectoryStream<Path> snapshots = Files.newDirectoryStream(files, "snapshot.*")) {
-      if (saved.isPresent()
-          && DurableFiles.readSealed(inode).equals(Optional.of(presentInode()))
-          && snapshots.iterator().hasNext()
-          && logsAreIntact()) {
-        id = Long.parseLong(saved.get());
-        // So that it differs from any earlier backup, whose logs may never change again.
-        save();
-        return;
-      }
+    if (!hasSnapshot() || !logsAreIntact()) {
+      renew();
+    } else if (Files.notExists(file) && Files.notExists(inode)) {
+      // Format 9 gave its disks no id.
+      id = KnownDisks.upgradedId(ThreadLocalRandom.current().nextLong());
+      save();
+    } else if (saved.isPresent()
+        && DurableFiles.readSealed(inode).equals(Optional.of(presentInode()))) {
+      id = Long.parseLong(saved.get());
+      // So that it differs from any earlier backup, whose logs may never change again.
+      save();
+    } else {
+      renew();
     }
-    renew();
+  }
+
+  private boolean hasSnapshot() throws IOException {
+    try (DirectoryStream<Path> snapshots = Files.newDirectoryStream(files, "snapshot.*")) {
+      return snapshots.iterator().hasNext();
+    }
   }
 
   void renew() throws IOException {
-    id = ThreadLocalRandom.current().nextLong();
+    id = KnownDisks.newId(ThreadLocalRandom.current().nextLong());
     Files.deleteIfExists(file);
     save();
   }

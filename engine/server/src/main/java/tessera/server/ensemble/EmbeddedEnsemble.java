@@ -86,8 +86,9 @@ public final class EmbeddedEnsemble implements Ensemble {
     NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), 0);
     Address address = cluster.ports().get(id).recovery();
     network.listen(address.withHost(listenHost), address.host());
-    network.accept(new RecoveryResponder(guard));
-    var requester = new RecoveryRequester(id, members, guard, scheduler, network);
+    network.accept(new RecoveryResponder(guard, () -> acknowledgements));
+    var requester =
+        new RecoveryRequester(id, members, guard, () -> acknowledgements, scheduler, network);
     scheduler.post(requester::tick);
     if (members.size() == 3) {
       scheduler.post(
@@ -169,6 +170,11 @@ public final class EmbeddedEnsemble implements Ensemble {
   @Override
   public boolean wasCopiedBeforeUpgrade() {
     return copiedBeforeUpgrade;
+  }
+
+  @Override
+  public boolean missedNoWrite() {
+    return guard.leases.coverAllWrites(guard.servingDisks().keySet());
   }
 
   @Override

@@ -22,11 +22,13 @@ final class RecoveryMessage {
   /**
    * Asks for a member's state.
    *
+   * @param incarnation see {@link VoteGuard#incarnation}
    * @param token from that member's last reply, so that a delayed request to hold is ignored
    * @param lacks a version that the asker's history is known to lack; see {@link Branches}
    */
   record Request(
       int asker,
+      long incarnation,
       ConstraintAction action,
       long token,
       Optional<QuorumConstraint> constraint,
@@ -43,6 +45,7 @@ final class RecoveryMessage {
    * @param held the asker's quorum constraint, if the member holds one
    * @param lacks a version that the member's history is known to lack
    * @param supplies whether it has the one that the asker lacks
+   * @param leased whether it gives the asker one of its {@link WriteLeases}
    */
   record Reply(
       long token,
@@ -53,7 +56,8 @@ final class RecoveryMessage {
       long disk,
       Optional<QuorumConstraint> held,
       Optional<MetadataVersion> lacks,
-      boolean supplies) {}
+      boolean supplies,
+      boolean leased) {}
 
   static <T> void send(Network.Connection connection, Class<T> type, T message) {
     connection.send(ByteBuffer.wrap(Wire.encode(type, message)), ByteBuffer.allocate(0));

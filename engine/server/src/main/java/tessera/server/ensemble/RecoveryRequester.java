@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.net.cluster.ControllerPorts;
 import tessera.protocol.Message.MetadataVersion;
@@ -37,6 +38,7 @@ final class RecoveryRequester {
 
   private final int self;
   private final VoteGuard guard;
+  private final Supplier<Acknowledgements> acknowledgements;
   private final Scheduler scheduler;
   private final Network network;
   private final List<Other> others = new ArrayList<>();
@@ -47,10 +49,12 @@ final class RecoveryRequester {
       int self,
       List<ControllerPorts> ports,
       VoteGuard guard,
+      Supplier<Acknowledgements> acknowledgements,
       Scheduler scheduler,
       Network network) {
     this.self = self;
     this.guard = guard;
+    this.acknowledgements = acknowledgements;
     this.scheduler = scheduler;
     this.network = network;
     plan(ports);
@@ -85,7 +89,9 @@ final class RecoveryRequester {
   }
 
   private ConstraintAction actionFor(Other asked) {
-    guard.constrainTo(membersThat(other -> !other.gone()));
+    List<Integer> ended = membersThat(other -> other.refusing);
+    guard.outlive(ended);
+    guard.constrainTo(membersThat(other -> !other.gone()), ended.isEmpty());
     return guard.actionFor(asked.id, membersThat(other -> other.answering));
   }
 
@@ -109,7 +115,7 @@ final class RecoveryRequester {
     private Network.@Nullable Connection connection;
     private RecoveryMessage.@Nullable Request asked;
     private long askedNanos;
-    private long restartsWhenAsked;
+    private long incarnationWhenAsked;
     private long heardNanos = scheduler.nowNanos();
     private long token;
 
@@ -143,12 +149,17 @@ final class RecoveryRequester {
       }
       if (asked == null) {
         synchronized (guard) {
+          incarnationWhenAsked = guard.incarnation();
           asked =
               new RecoveryMessage.Request(
-                  self, actionFor(this), token, guard.constraint(), guard.ancestry.lacks());
+                  self,
+                  incarnationWhenAsked,
+                  actionFor(this),
+                  token,
+                  guard.constraint(),
+                  guard.ancestry.lacks());
         }
         askedNanos = scheduler.nowNanos();
-        restartsWhenAsked = guard.restarts();
         RecoveryMessage.send(connection, RecoveryMessage.Request.class, asked);
       } else if ((answering || planned > 0) && olderThan(ANSWER_TIMEOUT, askedNanos)) {
         connection.close();
@@ -179,7 +190,7 @@ final class RecoveryRequester {
         if (answering) {
           heardNanos = scheduler.nowNanos();
         }
-        if (answering && guard.restarts() == restartsWhenAsked) {
+        if (answering && guard.incarnation() == incarnationWhenAsked) {
           if (answer.supplies() && lacked.equals(guard.ancestry.lacks())) {
             lacked.ifPresent(guard::supersede);
           }
@@ -189,6 +200,9 @@ final class RecoveryRequester {
               && (answer.lacks().isEmpty() || (guard.memberState().isPresent() && !givesWay))) {
             guard.hear(id, answer.memberState().orElseThrow());
             guard.hearOfDisk(id, answer.disk());
+            if (answer.leased() && guard.servesWith(id)) {
+              guard.leases.granted(id, askedNanos);
+            }
           }
         }
       }
@@ -197,6 +211,10 @@ final class RecoveryRequester {
     @Override
     public void closed(Network.Connection ended) {
       refusing = !answering && !olderThan(REFUSAL, askedNanos);
+      if (refusing) {
+        guard.leases.ended(id, scheduler.nowNanos());
+        acknowledgements.get().ended(id);
+      }
       answering = false;
       planned = 0;
       connection = null;

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.protocol.spi.Network;
@@ -18,10 +19,12 @@ final class RecoveryResponder implements Network.Receiver {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveryResponder.class);
 
   private final VoteGuard guard;
+  private final Supplier<Acknowledgements> acknowledgements;
   private final Map<Integer, Long> tokens = new HashMap<>();
   private final Map<Integer, QuorumConstraint> constraints = new HashMap<>();
 
-  RecoveryResponder(VoteGuard guard) {
+  RecoveryResponder(VoteGuard guard, Supplier<Acknowledgements> acknowledgements) {
+    this.acknowledgements = acknowledgements;
     this.guard = guard;
   }
 
@@ -36,6 +39,7 @@ final class RecoveryResponder implements Network.Receiver {
 
   RecoveryMessage.Reply answer(RecoveryMessage.Request request) {
     int asker = request.asker();
+    guard.leases.asked(asker, request.incarnation());
     long token = ThreadLocalRandom.current().nextLong();
     Long expected = tokens.put(asker, token);
     // A member that may itself have lost writes can vouch for nobody.
@@ -59,7 +63,17 @@ final class RecoveryResponder implements Network.Receiver {
           guard.disk.getAsLong(),
           Optional.ofNullable(constraints.get(asker)),
           guard.ancestry.lacks(),
-          request.lacks().filter(guard.ancestry::supplies).isPresent());
+          request.lacks().filter(guard.ancestry::supplies).isPresent(),
+          lease(asker));
     }
+  }
+
+  /** Under a constraint, a member could restart and vote without asking the lease's holder. */
+  private boolean lease(int asker) {
+    return guard.members() == 3
+        && asker < 3
+        && constraints.isEmpty()
+        && guard.servesWith(asker)
+        && acknowledgements.get().lease(asker, guard.leads());
   }
 }

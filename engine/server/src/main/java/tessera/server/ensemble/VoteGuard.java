@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -42,7 +43,7 @@ final class VoteGuard {
   private int members;
   private final Map<Integer, MemberState> heard = new TreeMap<>();
   private final Map<Integer, Long> disks = new TreeMap<>();
-  private long restarts;
+  private long incarnation = ThreadLocalRandom.current().nextLong();
   private boolean outgrown;
   private @Nullable MemberState own;
 
@@ -51,6 +52,8 @@ final class VoteGuard {
 
   /** Of this member's history, once it has a state. */
   volatile Ancestry ancestry = Ancestry.NONE;
+
+  final WriteLeases leases = new WriteLeases();
 
   /** Gives this member's {@link DiskId}. */
   volatile LongSupplier disk = () -> 0;
@@ -87,8 +90,11 @@ final class VoteGuard {
    * who make a bare majority with it. While the rest are away, the partners therefore know of every
    * write that this member may have acknowledged. It counts only while all of them hold it. They
    * keep it in memory only, because any disk might be rolled back.
+   *
+   * @param disk present if the promise ends once the partners' ports refuse connections. A firewall
+   *     can feign that, so it then counts only while this member still has that {@link DiskId}
    */
-  record QuorumConstraint(List<Integer> partners, LogPosition from) {}
+  record QuorumConstraint(List<Integer> partners, LogPosition from, Optional<Long> disk) {}
 
   VoteGuard(int self, int members) {
     this.self = self;
@@ -110,7 +116,8 @@ final class VoteGuard {
 
   /** The member has stopped, and will trust neither its disk nor what it heard before. */
   synchronized void restart() {
-    restarts++;
+    incarnation++;
+    leases.clear();
     own = null;
     ancestry = Ancestry.NONE;
     caughtUp = false;
@@ -149,7 +156,12 @@ final class VoteGuard {
     return serving;
   }
 
-  private boolean servesWith(int member) {
+  /** Whether this member won the latest election. */
+  synchronized boolean leads() {
+    return leader == self;
+  }
+
+  synchronized boolean servesWith(int member) {
     MemberState theirs = heard.get(member);
     return own != null
         && theirs != null
@@ -158,9 +170,11 @@ final class VoteGuard {
         && own.promisedEpoch() == theirs.promisedEpoch();
   }
 
-  /** An answer counts only if this has not changed since it was asked for. */
-  synchronized long restarts() {
-    return restarts;
+  /**
+   * Changes at every restart. An answer counts only if this has not changed since it was asked for.
+   */
+  synchronized long incarnation() {
+    return incarnation;
   }
 
   synchronized boolean caughtUp() {
@@ -244,6 +258,7 @@ final class VoteGuard {
     QuorumConstraint given = constraint;
     return needsNoPartners()
         || (given != null
+            && given.disk().stream().allMatch(id -> id == disk.getAsLong())
             && given.partners().stream()
                 .allMatch(each -> heard.containsKey(each) && given.equals(held.get(each))));
   }
@@ -280,8 +295,11 @@ final class VoteGuard {
     lastProposed = zxid;
   }
 
-  /** Makes a quorum constraint, if this member and the partners serve as a bare majority. */
-  synchronized void constrainTo(List<Integer> partners) {
+  /**
+   * Makes a quorum constraint, if this member and the partners serve as a bare majority. If two of
+   * five are merely {@code silent}, they may yet return to take the partners' place.
+   */
+  synchronized void constrainTo(List<Integer> partners, boolean silent) {
     if (partners.size() != members / 2
         || constraint != null
         || own == null
@@ -289,13 +307,23 @@ final class VoteGuard {
       return;
     }
     long epoch = own.promisedEpoch();
+    Optional<Long> id = silent && members > 3 ? Optional.of(disk.getAsLong()) : Optional.empty();
     inherited = false;
     if (partners.contains(leader)) {
-      constraint = new QuorumConstraint(partners, new LogPosition(epoch, 0));
+      constraint = new QuorumConstraint(partners, new LogPosition(epoch, 0), id);
     } else if (leader == self) {
       // Bind first and look second, so that no proposal slips between the two.
-      constraint = new QuorumConstraint(partners, LogPosition.allOf(epoch));
-      constraint = new QuorumConstraint(partners, new LogPosition(epoch, lastProposed.getAsLong()));
+      constraint = new QuorumConstraint(partners, LogPosition.allOf(epoch), id);
+      constraint =
+          new QuorumConstraint(partners, new LogPosition(epoch, lastProposed.getAsLong()), id);
+    }
+  }
+
+  /** Takes the members whose processes have ended, and so hold no constraint any more. */
+  synchronized void outlive(List<Integer> ended) {
+    QuorumConstraint given = constraint;
+    if (given != null && given.disk().isPresent() && ended.containsAll(given.partners())) {
+      constraint = null;
     }
   }
 

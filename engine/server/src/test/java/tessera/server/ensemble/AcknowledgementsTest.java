@@ -36,6 +36,20 @@ class AcknowledgementsTest {
   }
 
   @Test
+  void noWriteIsDoneWithoutAMemberWhileItsLeaseLasts() throws Exception {
+    write(1, FOR_EVER, 3);
+    long before = System.nanoTime();
+    assertThat(members.lease(2, true)).isTrue();
+    members.disconnected(2);
+
+    assertThat(write(2, Duration.ZERO, 2)).isEqualTo(new Copies(2, 3, 1));
+
+    assertThat(Duration.ofNanos(System.nanoTime() - before))
+        .isGreaterThanOrEqualTo(WriteLeases.LENGTH);
+    assertThat(members.lease(2, true)).isFalse();
+  }
+
+  @Test
   void whileTheEnsembleGrowsNoWriteIsDoneWithoutAMemberThatHasLeft() throws Exception {
     write(1, FOR_EVER, 3);
     FutureTask<Copies> waiting = startWaitingWrite(2);

@@ -10,6 +10,7 @@ import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tessera.core.metadata.KnownDisks;
 import tessera.net.cluster.DurableFiles;
 
 class DiskIdTest {
@@ -76,6 +77,16 @@ class DiskIdTest {
     long first = load();
 
     assertThat(load()).isEqualTo(first).isNotEqualTo(-77);
+  }
+
+  @Test
+  void onlyFilesThatFormat9LeftInPlaceCountAsItsDisk() throws IOException {
+    Files.delete(id);
+    Files.delete(files.resolve("disk-id-inode"));
+    assertThat(load()).matches(KnownDisks::predatesFormat10).isEqualTo(load());
+
+    Files.delete(files.resolve("log.1"));
+    assertThat(KnownDisks.predatesFormat10(load())).isFalse();
   }
 
   private long load() throws IOException {

@@ -6,6 +6,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.protocol.Wire;
 import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
 import tessera.server.ensemble.RecoveryMessage.Request;
@@ -17,10 +20,10 @@ class VoteGuardTest {
   void aMemberWhoseDiskHangsGivesNoStateUntilItAnswers() {
     VoteGuard hung = new VoteGuard(0, 3);
     hung.setState(MemberState.atRest(1, LogPosition.START));
-    RecoveryResponder responder = new RecoveryResponder(hung);
+    RecoveryResponder responder = new RecoveryResponder(hung, () -> new Acknowledgements(3));
     var request =
         new RecoveryMessage.Request(
-            1, RecoveryMessage.ConstraintAction.NOTHING, 0, Optional.empty(), Optional.empty());
+            1, 0, RecoveryMessage.ConstraintAction.NOTHING, 0, Optional.empty(), Optional.empty());
 
     hung.diskHung = true;
     assertThat(responder.answer(request).memberState()).isEmpty();
@@ -85,7 +88,7 @@ class VoteGuardTest {
     guard.hear(2, atRest(1, 0));
     assertThat(consents(guard, 1)).isTrue();
     guard.setState(following(2));
-    guard.constrainTo(List.of(1));
+    guard.constrainTo(List.of(1), true);
     assertThat(consents(guard, 2)).isFalse();
     guard.released(1);
     assertThat(consents(guard, 2)).isTrue();
@@ -121,6 +124,44 @@ class VoteGuardTest {
     assertThat(ofFive.actionFor(1, List.of(1, 2))).isEqualTo(ConstraintAction.RELEASE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void constraintEndsWithBothPartnersOnlyIfTheOthersWereMerelySilent(boolean silent) {
+    VoteGuard ofFive = constrainedLeaderOfFive(silent);
+    ofFive.outlive(List.of(1));
+    assertThat(ofFive.constraint()).isPresent();
+
+    ofFive.outlive(List.of(1, 2));
+
+    assertThat(ofFive.constraint().isEmpty()).isEqualTo(silent);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 7, true", "true, 8, false", "false, 8, true"})
+  void constraintThatMayHaveEndedCountsOnlyWithTheSameDisk(
+      boolean silent, long disk, boolean counts) throws Exception {
+    var given = constrainedLeaderOfFive(silent).constraint();
+    VoteGuard restarted = new VoteGuard(0, 5);
+    restarted.disk = () -> disk;
+    restarted.setState(atRest(1, 5));
+    for (int partner : List.of(1, 2)) {
+      restarted.hearOfHold(partner, given);
+      restarted.hear(partner, atRest(1, 5));
+    }
+
+    assertThat(consents(restarted, 1)).isEqualTo(counts);
+  }
+
+  private static VoteGuard constrainedLeaderOfFive(boolean silent) {
+    VoteGuard ofFive = new VoteGuard(0, 5);
+    ofFive.disk = () -> 7;
+    ofFive.setState(leading(1));
+    ofFive.hear(1, following(1));
+    ofFive.hear(2, following(1));
+    ofFive.constrainTo(List.of(1, 2), silent);
+    return ofFive;
+  }
+
   @Test
   void holderOfASecondConstraintIsNotHeardUntilItLetsGo() {
     VoteGuard ofFive = new VoteGuard(0, 5);
@@ -149,7 +190,7 @@ class VoteGuardTest {
   @Test
   void holdRequestArrivingAfterItsReleaseIsIgnored() {
     guard.setState(leading(1));
-    RecoveryResponder responder = new RecoveryResponder(guard);
+    RecoveryResponder responder = new RecoveryResponder(guard, () -> new Acknowledgements(3));
     long token = ask(responder, ConstraintAction.NOTHING, 0).token();
     RecoveryMessage.Reply held = ask(responder, ConstraintAction.HOLD, token);
     assertThat(held.held()).isEqualTo(constraint(new LogPosition(1, 3), 0));
@@ -162,7 +203,8 @@ class VoteGuardTest {
     byte[] request =
         Wire.encode(
             Request.class,
-            new Request(1, action, token, constraint(new LogPosition(1, 3), 0), Optional.empty()));
+            new Request(
+                1, 0, action, token, constraint(new LogPosition(1, 3), 0), Optional.empty()));
     RecoveryMessage.Reply reply = responder.answer(Wire.decode(Request.class, request));
     return Wire.decode(
         RecoveryMessage.Reply.class, Wire.encode(RecoveryMessage.Reply.class, reply));
@@ -170,7 +212,7 @@ class VoteGuardTest {
 
   private static Optional<VoteGuard.QuorumConstraint> constraint(
       LogPosition from, Integer... partners) {
-    return Optional.of(new VoteGuard.QuorumConstraint(List.of(partners), from));
+    return Optional.of(new VoteGuard.QuorumConstraint(List.of(partners), from, Optional.empty()));
   }
 
   private static boolean consents(VoteGuard guard, int leader) throws InterruptedException {

@@ -1,0 +1,70 @@
+package tessera.server.ensemble;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Tells one member of three that it has missed no write, though both others have lost their disks.
+ * Each of those leases it the promise to count no write as done without it ({@link
+ * Acknowledgements#lease}). So this is how it sees either:
+ *
+ * <pre>
+ * leasing --its process ends while both leases last--> ended --a new process asks--> replaced
+ * replaced --yet another process asks--> unknown
+ * </pre>
+ *
+ * <p>A write without this member needs both others, and a new process votes only after it has asked
+ * this member. So while either is replaced, every write is here or with that process. {@code
+ * verification/faults/model/leases.pml} checks that. Safe for any thread.
+ */
+final class WriteLeases {
+  /** ZooKeeper waits as long for a silent member, so a lease adds little to that wait. */
+  static final Duration LENGTH =
+      Duration.ofMillis(ZooKeeperSettings.TICK_MILLIS * ZooKeeperSettings.SILENCE_TICKS);
+
+  /** The holder's clock may be slower than the giver's. */
+  private static final long TRUSTED_NANOS = LENGTH.toNanos() * 9 / 10;
+
+  private final Map<Integer, Long> leasedNanos = new HashMap<>();
+  private final Set<Integer> leasing = new HashSet<>();
+
+  /** The incarnations that have asked since a member ended. */
+  private final Map<Integer, Set<Long>> successors = new HashMap<>();
+
+  /** Takes a lease, which runs from the time at which it was asked for. */
+  synchronized void granted(int member, long askedNanos) {
+    leasedNanos.put(member, askedNanos);
+    leasing.add(member);
+  }
+
+  /** The member's port has refused a connection. */
+  synchronized void ended(int member, long nowNanos) {
+    if (leasing.remove(member)
+        && leasedNanos.values().stream().filter(at -> nowNanos - at < TRUSTED_NANOS).count() == 2) {
+      successors.put(member, new HashSet<>());
+    }
+  }
+
+  synchronized void asked(int member, long incarnation) {
+    Set<Long> seen = successors.get(member);
+    if (seen != null && seen.add(incarnation) && seen.size() > 1) {
+      successors.remove(member);
+    }
+  }
+
+  /** Whether every write that is done is with this member or with those that serve beside it. */
+  synchronized boolean coverAllWrites(Set<Integer> serving) {
+    return serving.stream()
+        .anyMatch(member -> !successors.getOrDefault(member, Set.of()).isEmpty());
+  }
+
+  /** This member no longer trusts its own disk. */
+  synchronized void clear() {
+    leasedNanos.clear();
+    leasing.clear();
+    successors.clear();
+  }
+}
