@@ -22,9 +22,21 @@ Date: 2027-01-09. Status: standing.
 
 The model takes holding and letting go to happen at both partners at once. `VoteGuardTest` covers partners that disagree.
 
-**The cost.** If two members have been silent for a minute, and then return just as two others die, the third waits for one of its partners. 0.2.0 went on, and an independent check showed the difference (`five-stop-without-two-after-a-long-pause`).
-No rule gives both. A member that broke its promise could lose its disk, and the partners, if they were only cut off, would then vouch for it and drop its writes.
-The constraint stays because the old stop took two dead machines and a plain restart, while this one takes four of five down at once.
+## The two that were away return as the partners die
+
+The constraint first kept a member from joining two that had only been paused, once its partners were dead (`five-stop-without-two-after-a-long-pause`). 0.2.0 went on.
+A member cannot simply break its promise: it could then lose its disk, and partners that were only cut off would vouch for it, and drop its writes.
+
+| Option | Why not, or why |
+|---|---|
+| Make no constraint for members that are merely silent | A dead machine is silent, so a plain restart beside two of those would stop the cluster again |
+| Let a constraint expire | A machine that reboots for longer than that would find it gone |
+| End it when both partners' ports refuse connections | They keep it in memory, so that is safe if they have ended. But a firewall can refuse too |
+| **The same, only if the others were silent; and such a constraint counts only with the maker's `DiskId`** | Chosen. A loss takes both a feigned refusal and a disk that went back in place |
+
+A partner's true end was in `five.pml` already. `FEIGNED_END`, in which the maker ignores its constraint and keeps its disk, holds in 3.9M states with one crash. `UNKEPT_CONSTRAINT` is the loss when both signs mislead.
+
+**The cost.** While two of five are silent, a third that comes back with an empty or copied disk waits for them, as in 0.2.0. If the partners fall silent instead of ending, the three that are left still wait for one of them.
 
 ## Four of five after a loss of power
 

@@ -20,7 +20,7 @@ The options were weighed on paper; only the chosen ones were built.
 Three details came from reading. A member that gives up its history for another branch gets a new id. Only heartbeats and ids from after the election count, since a paused survivor has older ones.
 And a term outlasted an election that its leader won again, with no check at all; it now does so only with a majority of its earlier disks.
 
-**The cost.** After two of three controllers and any worker have lost their disks together, an operator must drain that worker, even if all three were up. The same holds after the controllers' directories are copied while workers are replaced.
+**The cost.** After two of three controllers and any worker have lost their disks together, an operator must drain that worker, unless the third controller [can prove that it missed nothing](write-leases.md). The same holds after the controllers' directories are copied while workers are replaced.
 The leader writes once more whenever workers join or have been away for a minute.
 
 ## What no rule can fix
@@ -32,7 +32,7 @@ In each row the nodes that are up see the same in both columns, so whatever they
 | Two disks went back in place, as snapshots of block devices do, the third controller was behind, and the workers that know are away | Power was lost, and some workers never return |
 | Two disks are lost, and only workers that the third controller never knew saw the later records | Two disks are lost while all three were up, and every known worker is back |
 
-Records that 0.2.0 wrote name no disks, so the first leader after that upgrade does not wait either (`upgrade-serves-an-old-table-as-current`). That can be fixed, from the recorded names of the workers, but has not been tried.
+Records that 0.2.0 wrote name no disks, so [the workers' recorded names stand in](../bugs/controller-disks/upgrade-serves-an-old-table-as-current.md).
 
 ## Two lost disks while one of three controllers is down
 

@@ -1,11 +1,15 @@
-# After two of three machines lose their disks, the cluster again waits for an operator
+# After two of three machines lost their disks, the cluster again waited for an operator
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed in part.
 
-**Found by** a run of all fixed cases, in which `two-lost-machines-wait-for-old-names` and `drained-full-disk-is-awaited-for-an-hour` showed again. Nothing is lost, and `status` names the workers to drain.
+**Found by** a run of all fixed cases, in which `two-lost-machines-wait-for-old-names` and `drained-full-disk-is-awaited-for-an-hour` showed again. Nothing was lost, and `status` named the workers to drain.
 
-**Cause.** [The rule against stale answers](../../decisions/known-disks.md) waits for every known worker's disk, even if the controller that is left was up to date. It cannot tell that from one that was behind.
+**Cause.** [The rule against stale answers](../../decisions/known-disks.md) waited for every known worker's disk, even if the controller that was left was up to date. It could not tell that from one that was behind. It also remembered a drained worker for a minute.
 
-**Fix.** None yet. The rule stays, since a stale answer is worse than a wait.
+**Fix.** A controller that keeps running [can prove that it missed no write](../../decisions/write-leases.md). It then takes an empty worker for the one that had its name or place. A drained worker is forgotten as soon as it has gone.
 
-**Test.** Both cases are expected to fail.
+**What is left.** If that controller restarted too, or the others fell silent, it sees just what it would had they gone on without it. It still waits.
+
+**Tests.** `WriteLeasesTest`, `AcknowledgementsTest`, and in `ControllerDisksTest`, `emptiedWorkersNeedNoOperatorOnlyIfTheThirdControllerSawTheOthersEnd` and `workerThatWasDrainedAndStoppedIsNotAwaited`. Both cases hold again, unchanged.
+
+**Cost.** Of three controllers, one whose ZooKeeper stops while its process runs, as on a full disk, holds one write up for 2 s at most.

@@ -6,8 +6,10 @@ Date: 2027-01-06. Status: fixed.
 
 **Fix.** Only one command can make `yarn.properties`, and the other exits with 2 before it has made anything. A directory is cleared only for the application that the file names (`ApplicationFile`).
 
-**Test.** `ApplicationFileTest`.
+On a file system without hard links, a move first stood in for the link, and both commands could pass it. The name is now claimed by creating an empty file.
 
-**Cost.** None. On a file system without hard links, an instant remains in which both commands can pass.
+**Test.** `ApplicationFileTest`. Its race without links was seen to fail before that.
+
+**Cost.** Without hard links, a command that is killed between the two steps leaves an empty `yarn.properties`, which must be deleted by hand.
 
 **Affected.** Such a cluster could no longer be reached.

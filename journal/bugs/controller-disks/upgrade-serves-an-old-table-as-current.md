@@ -1,0 +1,17 @@
+# After an upgrade from 0.2.0 with two lost disks, an old table was served as current
+
+Date: 2027-01-09. Status: fixed.
+
+**Found by** an independent check of [the rule against stale answers](../../decisions/known-disks.md), as `upgrade-serves-an-old-table-as-current`.
+One of three controllers was down while a table was replaced. The other two lost their disks at the upgrade, and the workers that knew better were late.
+
+**Cause.** The records of 0.2.0 name no disks, and such records were trusted.
+
+**Fix.** A controller's `DiskId` shows whether its files have been in place since an earlier release. Unless a majority's have, the leader waits for every worker that the records name, and an empty namesake does not count (`UnnamedDisks`).
+
+**What is left.** 0.2.0 kept no inode, so a backup of its files that is put back with new times of modification (`cp -r`) passes for the original. Its records forget a worker after 10 s of absence, not a minute.
+A single controller does not wait. It did at first, and `SavedStateIT` showed that a moved cluster then could not go on from its `--store`.
+
+**Tests.** `ControllerDisksTest.olderRecordsOfFormat9AreNotServedWhileARecordedWorkerIsLate` and `DiskIdTest`. The case showed the bug, and now holds.
+
+**Cost.** If the controllers' directories are moved at the upgrade, and a worker does not come back, it must be drained.
