@@ -195,4 +195,13 @@ class AmbiguousTextTest {
 
     assertThat(result.lines()).hasSize(3);
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"a\tb\tMon, 04 Jan 2027\nb\tc\tTue, 05 Jan 2027\n", "a;b;200;0,5\nb;c;200;1,5\n"})
+  void commaInALaterFieldHidesNoOtherSeparator(String text) {
+    tester.file("links.csv", text);
+
+    assertThat(rank("links.csv --ids text --columns 0,1").byKey()).containsOnlyKeys("a", "b", "c");
+  }
 }

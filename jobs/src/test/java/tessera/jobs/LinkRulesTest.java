@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -283,6 +284,15 @@ class LinkRulesTest {
             "--where=out IS NOT NULL");
 
     assertThat(result.byKey()).containsOnlyKeys("1", "7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--latest-by=2", "--where=\"2\">\"3\""})
+  void bytesThatAreNotUtf8AreComparedAsTheyAre(String rule) {
+    tester.file(
+        "log.csv", "1,4,\200z,\201\n1,5,\220a,\201b\n".getBytes(StandardCharsets.ISO_8859_1));
+
+    assertThat(rank("--input=log.csv --columns=0,1 " + rule).byKey()).containsOnlyKeys("1", "5");
   }
 
   private void save(String... options) {

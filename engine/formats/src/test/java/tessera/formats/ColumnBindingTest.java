@@ -230,6 +230,30 @@ class ColumnBindingTest {
         .hasMessageContaining("two numbers or two times");
   }
 
+  @Test
+  void decimalPartitionOfATableKeepsAllItsDigits() throws IOException {
+    Path file =
+        TableWriter.write(
+            directory.resolve("0.parquet"),
+            List.of(STRING.named("src"), STRING.named("dst")),
+            List.of(Map.of("src", "a", "dst", "b")));
+    Files.writeString(
+        Files.createDirectory(directory.resolve("_delta_log")).resolve("0".repeat(20) + ".json"),
+        """
+        {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+        {"metaData":{"id":"t","format":{"provider":"parquet","options":{}},"partitionColumns":["n"],\
+        "configuration":{},"schemaString":"{'type':'struct','fields':[\
+        {'name':'src','type':'string','nullable':true,'metadata':{}},\
+        {'name':'dst','type':'string','nullable':true,'metadata':{}},\
+        {'name':'n','type':'decimal(20,0)','nullable':true,'metadata':{}}]}"}}
+        {"add":{"path":"0.parquet","partitionValues":{"n":"20270104100000001"},"size":%d,"modificationTime":0,"dataChange":true}}
+        """
+            .formatted(Files.size(file))
+            .replace("'", "\\\""));
+
+    assertThat(graph("--where=n > 20270104100000000")).contains("a>b");
+  }
+
   private List<String> lines(String input, Columns kind) throws IOException {
     return Read.lines(Storage.files(), directory.resolve(input).toString(), 100, kind);
   }

@@ -48,6 +48,9 @@ public record TablePart(
       int id,
       List<String> storedNames,
       Optional<String> constant) {
+    /** The type of reals whose constants are exact. */
+    public static final String DECIMAL = "DECIMAL";
+
     public Column with(Optional<String> value) {
       return new Column(name, nested, type, list, id, storedNames, value);
     }

@@ -3,6 +3,7 @@ package tessera.formats.expressions;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
@@ -11,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 
 /**
- * A value is null, a Boolean, a String, an Instant, {@link Untyped}, or a number: a Long, a Float,
- * a Double or a BigDecimal. Text is read as whatever it is used as.
+ * A value is null, a Boolean, a String, an Instant, {@link Untyped}, {@link RawBytes}, or a number:
+ * a Long, a Float, a Double or a BigDecimal. Text is read as whatever it is used as.
  */
 public final class Values {
   private static final Pattern DECIMAL =
@@ -130,6 +131,8 @@ public final class Values {
       return time(left).compareTo(time(right));
     } else if (left instanceof Boolean || right instanceof Boolean) {
       return Boolean.compare(truth(left), truth(right));
+    } else if (left instanceof RawBytes || right instanceof RawBytes) {
+      return Arrays.compareUnsigned(RawBytes.of(left), RawBytes.of(right));
     } else if (left instanceof Untyped field) {
       return field.compareWith(right);
     }

@@ -304,7 +304,13 @@ public final class DeltaLog implements TableLog {
           };
       var column =
           new TablePart.Column(
-              name, parent.isPresent(), type.name(), list, id, List.of(stored), Optional.empty());
+              name,
+              parent.isPresent(),
+              element instanceof DecimalType ? TablePart.Column.DECIMAL : type.name(),
+              list,
+              id,
+              List.of(stored),
+              Optional.empty());
       columns.add(column);
       List<StructField> inner =
           switch (element) {

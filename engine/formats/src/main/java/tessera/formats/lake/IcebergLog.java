@@ -282,7 +282,7 @@ public final class IcebergLog implements TableLog {
         new TablePart.Column(
             name,
             parent.isPresent(),
-            type.name(),
+            element.typeId() == Type.TypeID.DECIMAL ? TablePart.Column.DECIMAL : type.name(),
             list,
             field.fieldId(),
             stored,

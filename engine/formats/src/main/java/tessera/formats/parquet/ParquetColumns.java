@@ -116,7 +116,9 @@ final class ParquetColumns {
                   ? new Column(
                       new Schema.Field(
                           wanted.name(),
-                          ValueType.valueOf(wanted.type()),
+                          wanted.type().equals(TablePart.Column.DECIMAL)
+                              ? ValueType.REAL
+                              : ValueType.valueOf(wanted.type()),
                           wanted.list(),
                           Schema.Origin.TABLE),
                       List.of(),

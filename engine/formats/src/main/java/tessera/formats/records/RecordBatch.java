@@ -1,7 +1,5 @@
 package tessera.formats.records;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -12,6 +10,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
+import tessera.formats.expressions.RawBytes;
 import tessera.formats.expressions.Untyped;
 import tessera.formats.expressions.Values;
 
@@ -243,10 +242,8 @@ public final class RecordBatch {
     }
     return switch (values.type) {
       case TEXT -> {
-        String text =
-            new String(
-                bytes, values.starts[record], values.ends[record] - values.starts[record], UTF_8);
-        yield values.literal[record] ? new Untyped(text, /* isLiteral= */ true) : text;
+        Object text = RawBytes.decode(bytes, values.starts[record], values.ends[record]);
+        yield values.literal[record] ? new Untyped(text.toString(), /* isLiteral= */ true) : text;
       }
       case TIME -> values.times[record];
       case BOOLEAN -> values.integers[record] != 0;

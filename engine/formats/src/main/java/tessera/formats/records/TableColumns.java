@@ -2,9 +2,11 @@ package tessera.formats.records;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,8 @@ public final class TableColumns {
   /** By the numbers of the columns that directories supply, unless they are null. */
   private final Map<Integer, String> values = new HashMap<>();
 
+  private final BitSet decimals = new BitSet();
+
   public TableColumns(Schema stored, OpenSplit input, RecordSink sink) {
     Schema all = stored;
     Optional<TablePart> part = input.split.part();
@@ -39,6 +43,9 @@ public final class TableColumns {
       column
           .constant()
           .ifPresent(value -> values.put(stored.find(column.name()).orElseThrow(), value));
+      if (column.type().equals(TablePart.Column.DECIMAL)) {
+        stored.find(column.name()).ifPresent(decimals::set);
+      }
     }
     // The innermost directory wins.
     for (MatchResult directory :
@@ -92,6 +99,8 @@ public final class TableColumns {
       batch.setText(into, record, ByteBuffer.wrap(value.getBytes(UTF_8)));
     } else if (into.type == ValueType.TIME) {
       into.times[record] = Values.time(value);
+    } else if (decimals.get(column)) {
+      into.setDecimal(record, new BigDecimal(value));
     } else if (into.type == ValueType.REAL) {
       into.reals[record] = Double.parseDouble(value);
     } else {

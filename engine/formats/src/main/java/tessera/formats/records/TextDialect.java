@@ -41,7 +41,10 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   private static final Pattern JSON_OBJECT = Pattern.compile("\\s*\\{\\s*\"[^\"]*\"\\s*:");
   private static final Pattern OTHER_COMMENT = Pattern.compile("(%|//|;|--)(\\1|\\s)");
   private static final Pattern SPACED_COMMAS = Pattern.compile("[^\\s,]+( ?, +[^\\s,]+)+ *");
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("[^;]+;[^;]+;-?[0-9]+,[0-9]+");
+  private static final Pattern DECIMAL_COMMA =
+      Pattern.compile(
+          "[^;]+;[^;]+;-?[0-9]+,[0-9]+|([^;,]*+;){2,}+-?[0-9]+,[0-9]+(;(-?[0-9]+,[0-9]+|[^;,]*+))*+");
+  private static final Pattern TAB_BEFORE_COMMA = Pattern.compile("(\"[^\"]*+\"|[^\",\t]++)\t[^,]");
   private static final Pattern TIME =
       Pattern.compile(
           "\\d\\d?[-/.]\\d\\d?[-/.]\\d{1,4} \\d\\d?:\\d\\d[:.\\d]*( ([-+]\\d\\d:?[034][05]|UTC|GMT|[AP]M)\\b)?");
@@ -191,6 +194,9 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         && nearlyAll(lines, line -> has(line, ';'))
         && DECIMAL_COMMA.matcher(lines.getFirst()).matches()) {
       return ';';
+    } else if (usual == ','
+        && nearlyAll(lines, line -> TAB_BEFORE_COMMA.matcher(line).lookingAt())) {
+      return '\t';
     }
     Predicate<String> hasUsual =
         line -> usual == ',' ? has(line, ',') : has(line, ' ') || has(line, '\t');

@@ -1,7 +1,6 @@
 package tessera.graph.links;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.time.Instant;
@@ -23,6 +22,7 @@ import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Task;
 import tessera.formats.edges.Hindsight;
+import tessera.formats.expressions.RawBytes;
 import tessera.formats.expressions.Times;
 import tessera.formats.expressions.Values;
 import tessera.formats.records.Printable;
@@ -129,7 +129,7 @@ public final class LatestRecords implements Hindsight.Versions {
         entry.writeInt(time.getNano());
       }
       case Object other -> {
-        byte[] text = other.toString().getBytes(UTF_8);
+        byte[] text = RawBytes.of(other);
         entry.write(TEXT);
         entry.writeInt(text.length);
         entry.write(text);
