@@ -166,10 +166,10 @@ public sealed interface EpochMessage {
   record MissingCopy(int holder, SavedFileName file, boolean looked) {}
 
   /**
-   * Down the tree: this many workers outside the epoch have a good disk. A writer may leave that
-   * many copies for the leader to have made, if no member can take them.
+   * Down the tree: a few workers outside the epoch that have a good disk. A writer may leave that
+   * many copies to them, if no member can take those.
    */
-  record OtherHolders(int count) implements EpochMessage {}
+  record OtherHolders(List<Member> workers) implements EpochMessage {}
 
   /** Measures a round trip between two workers. One that is not a reply is answered at once. */
   record Probe(boolean reply) implements EpochMessage {}

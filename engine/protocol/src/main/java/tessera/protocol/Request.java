@@ -319,6 +319,13 @@ public sealed interface Request {
       implements OfTables {}
 
   /**
+   * To a worker outside an epoch: the next bytes of a saved file. A repeat changes nothing. The
+   * last is accepted only once the file is durable.
+   */
+  record AppendRange(long dataset, SavedFileName file, long offset, byte[] bytes, boolean last)
+      implements OfTables {}
+
+  /**
    * About kept inputs. A change names the versions of its pieces, so that a repeat leaves later
    * ones alone.
    */

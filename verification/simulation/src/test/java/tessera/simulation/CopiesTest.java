@@ -169,21 +169,39 @@ public class CopiesTest {
     checkCounts();
   }
 
-  /** An executor can write only to its fellow members, and the leader has others copy from them. */
+  @ParameterizedTest
+  @CsvSource({"1, full", "3, full", "1, hung", "2, dead"})
+  void jobWhoseMembersDisksAreAllFullSavesOnOtherWorkers(int members, String fate) {
+    start(members, 3, 0);
+    serve("");
+    IntStream.range(0, members).forEach(each -> fail(worker(each), fate));
+
+    updateEveryKey();
+    updateEveryKey();
+
+    assertThat(holdersOf("checkpoint-")).allMatch(holders -> holders.size() == 3);
+    IntStream.range(0, members).forEach(each -> worker(each).kill());
+    if (members < 3) {
+      cluster.addWorker();
+      cluster.addWorker();
+      checkCounts();
+    }
+  }
+
   @Test
   @Tag("known-bug")
-  void jobWhoseMembersDisksAreAllFullSavesOnOtherWorkers() {
-    start(1, 3, 0);
+  void savedValuesAreReadWhileAnUpdateWaitsForTheThirdDisk() {
+    start(3, 0, 0);
     serve("");
+    Runnable freeSpace = worker(2).disk().health().fill();
+    client.ask(updateOfAnotherKey(), _ -> {});
+    world.eventQueue().runFor(SECOND);
     List<Reply> replies = new ArrayList<>();
-
-    Runnable freeSpace = worker(0).disk().health().fill();
-    client.ask(updates(), replies::add);
-    world.eventQueue().runFor(PATIENCE);
+    client.ask(call(Stream.of(new TableRequest.Get(0))), replies::add);
+    world.eventQueue().runFor(OUTAGE);
 
     assertThrows(AssertionError.class, () -> assertThat(replies).isNotEmpty());
     freeSpace.run();
-    await(() -> !replies.isEmpty());
     checkCounts();
   }
 

@@ -48,6 +48,7 @@ public final class CheckpointParticipant {
   private final EpochContext context;
   private final Scheduler scheduler;
   private final UploadChannel uploads;
+  private final OutsideHolders outside;
   private final SpareHolders spares;
   private final EarlierFiles earlier;
   private final TaskQueue packing;
@@ -59,15 +60,15 @@ public final class CheckpointParticipant {
   private CompletableFuture<Boolean> unawaited = NOTHING;
 
   private volatile String problem = "";
-  private volatile int otherHolders;
 
   public CheckpointParticipant(
       EpochContext context, WorkerStore store, Scheduler scheduler, Consumer<Failure> onFailure) {
     this.context = context;
     this.scheduler = scheduler;
     scope = new Scope(scheduler, onFailure);
-    uploads = new UploadChannel(scope, context, store);
-    spares = new SpareHolders(context, context.plan().spec().savesOnWorkers(), () -> otherHolders);
+    outside = new OutsideHolders(context.plan().members(), store);
+    uploads = new UploadChannel(scope, context, store, outside);
+    spares = new SpareHolders(context, context.plan().spec().savesOnWorkers(), outside);
     earlier = new EarlierFiles(scope, scheduler, store.onDisk(context.plan().job()));
     packing = new TaskQueue(scope, "pack", context.member().threads());
   }
@@ -152,8 +153,7 @@ public final class CheckpointParticipant {
    * durable. It goes to the workers' disks as whole copies, wherever the job's checkpoints go.
    */
   public SavedFileReport writeOnWorkers(long dataset, List<Snapshot> segments) throws IOException {
-    var writing =
-        writing(dataset, new SpareHolders(context, /* workersDisks= */ true, () -> otherHolders));
+    var writing = writing(dataset, new SpareHolders(context, /* workersDisks= */ true, outside));
     SavedFileName file = new SavedFileName(dataset, context.self());
     Optional<SavedFileReport> report = Optional.empty();
     for (int restarts = 0; report.isEmpty(); restarts++) {
@@ -184,7 +184,7 @@ public final class CheckpointParticipant {
   }
 
   public void received(EpochMessage.OtherHolders others) {
-    otherHolders = others.count();
+    outside.offer(others.workers());
   }
 
   public void received(EpochMessage.Appended appended) {

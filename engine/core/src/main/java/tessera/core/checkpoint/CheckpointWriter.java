@@ -308,7 +308,7 @@ final class CheckpointWriter {
       if (!replace(slot) && upload.overdue) {
         context.delayed.accept(
             spares.workersDisks
-                ? context.plan.nameOf(upload.holder())
+                ? spares.nameOf(upload.holder())
                     + " is slow to write, and no other worker can take its copy"
                 : "its store is slow to write");
       }
@@ -327,7 +327,7 @@ final class CheckpointWriter {
     spares.avoid(upload);
     LOG.info(
         "{} {} checkpoint file {}; looking for another holder",
-        context.plan.nameOf(upload.holder()),
+        spares.nameOf(upload.holder()),
         reason,
         file.fileName());
   }
@@ -388,7 +388,7 @@ final class CheckpointWriter {
    * hangs is not waited for once the next attempt would go around it.
    */
   private IOException giveUp(Upload failed) {
-    String why = context.plan.nameOf(failed.holder()) + " cannot write: " + failed.problem;
+    String why = spares.nameOf(failed.holder()) + " cannot write: " + failed.problem;
     while (true) {
       news = new CompletableFuture<>();
       List<Upload> open =
@@ -401,7 +401,10 @@ final class CheckpointWriter {
       }
       if (open.stream()
           .allMatch(each -> each.overdue && !spares.place(mayStripe).uses(each.holder()))) {
-        return new Fault.OfHolder(failed.holder()).tag(new IOException(why));
+        // A worker outside the epoch is tried only after the writer's own disk.
+        int rank =
+            failed.holder() < context.plan.members().size() ? failed.holder() : file.writer();
+        return new Fault.OfHolder(rank).tag(new IOException(why));
       }
       awaitNews(open, /* heldUp= */ false);
     }
@@ -427,10 +430,10 @@ final class CheckpointWriter {
     List<Integer> winners =
         slots.stream().map(slot -> slot.winner().orElseThrow().holder()).toList();
     winners.forEach(spares::stopAvoiding);
-    EpochPlan plan = context.plan;
+
     return new SavedFileReport(
         file,
-        spares.workersDisks ? winners.stream().map(plan::nameOf).toList() : List.of(),
+        spares.workersDisks ? winners.stream().map(spares::nameOf).toList() : List.of(),
         striped ? stripes.cellBytes() : 0,
         changes);
   }

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import tessera.core.checkpoint.UploadChannel.Upload;
 import tessera.core.health.Backoff;
@@ -35,21 +34,20 @@ final class SpareHolders {
   /** The latest upload to a holder that was abandoned. */
   private record Abandoned(Upload upload, long atNanos, Backoff backoff) {}
 
-  private final List<Member> members;
   final boolean workersDisks;
   final ReplicaSet usual;
   private final List<Integer> candidates;
   private final LongSupplier clock;
-  private final IntSupplier otherHolders;
+  private final OutsideHolders outside;
   private final Map<Integer, Abandoned> abandonedByHolder = new HashMap<>();
 
-  SpareHolders(EpochContext context, boolean workersDisks, IntSupplier otherHolders) {
-    this.otherHolders = otherHolders;
+  SpareHolders(EpochContext context, boolean workersDisks, OutsideHolders outside) {
+    this.outside = outside;
     EpochPlan plan = context.plan();
     int self = context.self();
     this.workersDisks = workersDisks;
     clock = context.scope()::nowNanos;
-    members = plan.members();
+    List<Member> members = plan.members();
     // In shared storage, a checkpoint file is written once, by its own worker.
     usual =
         workersDisks
@@ -83,12 +81,24 @@ final class SpareHolders {
         .filter(spare -> required || keepsRacks(holders, slot, spare))
         .min(
             Comparator.comparing((Integer spare) -> !keepsRacks(holders, slot, spare))
-                .thenComparing(this::isAvoided));
+                .thenComparing(this::isAvoided))
+        .or(() -> required && holders.size() == 1 ? outsider(excluded) : Optional.empty());
+  }
+
+  /** For a file's last copy, from which the leader has the others made. */
+  private Optional<Integer> outsider(List<Integer> excluded) {
+    return outside.offered().stream()
+        .filter(each -> workersDisks && !excluded.contains(each) && !isStuck(each))
+        .findFirst();
+  }
+
+  String nameOf(int holder) {
+    return outside.workerOf(holder).name();
   }
 
   /** Whether the leader could have the rest made, if the members write only so many copies. */
   boolean mayWriteOnly(int copies) {
-    return workersDisks && copies > 0 && copies + otherHolders.getAsInt() >= usual.copies().size();
+    return workersDisks && copies > 0 && copies + outside.offered().size() >= usual.copies().size();
   }
 
   /** The upload has failed, or holds up the others. */
@@ -126,7 +136,7 @@ final class SpareHolders {
   }
 
   private int spreadOf(List<Integer> holders) {
-    return ReplicaSet.spread(holders.stream().map(members::get).toList(), holders.size());
+    return ReplicaSet.spread(holders.stream().map(outside::workerOf).toList(), holders.size());
   }
 
   private boolean isStuck(int holder) {

@@ -1,6 +1,7 @@
 package tessera.core.checkpoint;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -22,6 +23,7 @@ import tessera.protocol.EpochMessage.Append;
 import tessera.protocol.EpochMessage.Appended;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Payload;
+import tessera.protocol.Request;
 import tessera.protocol.SavedFileName;
 
 /**
@@ -34,6 +36,7 @@ final class UploadChannel {
   private final Scope scope;
   private final Streams streams;
   private final WorkerStore store;
+  private final OutsideHolders outside;
   private final EpochPlan plan;
   private final int self;
   private final Map<Source, Copy> byWriter = new LinkedHashMap<>();
@@ -47,7 +50,8 @@ final class UploadChannel {
   private record Source(int writer, long dataset) {}
 
   /** The scope is the {@link CheckpointParticipant}'s, not the epoch's. */
-  UploadChannel(Scope scope, EpochContext context, WorkerStore store) {
+  UploadChannel(Scope scope, EpochContext context, WorkerStore store, OutsideHolders outside) {
+    this.outside = outside;
     this.scope = scope;
     this.store = store;
     streams = context.streams();
@@ -85,6 +89,7 @@ final class UploadChannel {
    */
   final class Upload {
     private final int holder;
+    private final OutsideHolders.@Nullable Sender toOutside;
     private final AtomicInteger unanswered = new AtomicInteger();
     private volatile boolean durable;
 
@@ -115,6 +120,7 @@ final class UploadChannel {
 
     Upload(int holder) {
       this.holder = holder;
+      toOutside = outside.includes(holder) ? outside.new Sender(holder) : null;
       answeredNanos = scope.nowNanos();
     }
 
@@ -133,6 +139,14 @@ final class UploadChannel {
             unanswered.decrementAndGet();
             onAnswer.run();
           };
+      OutsideHolders.Sender sender = toOutside;
+      if (sender != null) {
+        byte[] bytes = Arrays.copyOf(chunk.bytes().array(), chunk.bytes().length());
+        chunk.bytes().recycle();
+        var range = new Request.AppendRange(dataset, file, chunk.offset(), bytes, last);
+        scope.post(() -> sender.send(range, answered));
+        return;
+      }
       scope.post(
           () -> {
             Append append = new Append(++nextId, dataset, file, chunk.offset(), last);

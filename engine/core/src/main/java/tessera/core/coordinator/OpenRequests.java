@@ -149,6 +149,7 @@ final class OpenRequests {
           Request.LocateShard _,
           Request.ReadShard _,
           Request.ReadRange _,
+          Request.AppendRange _,
           Request.OfWitness _,
           Request.SaveMark _,
           Request.PutBackup _,

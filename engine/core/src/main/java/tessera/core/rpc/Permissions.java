@@ -52,7 +52,8 @@ public final class Permissions {
       // A backup holds a job's jar and arguments, and is written with the nodes' own permissions.
       case Request.OfBackups _ -> Role.SUBMIT;
       case Request.OfWitness _, Request.SaveMark _ -> Role.NODE;
-      case Request.LocateShard _, Request.ReadShard _, Request.ReadRange _ -> Role.NODE;
+      case Request.LocateShard _, Request.ReadShard _, Request.ReadRange _, Request.AppendRange _ ->
+          Role.NODE;
     };
   }
 

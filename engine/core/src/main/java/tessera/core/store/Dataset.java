@@ -354,14 +354,13 @@ public final class Dataset {
     return topUp.get();
   }
 
-  /** How many workers outside an epoch could take a copy; never more than a writer could leave. */
-  public int otherHolders(Predicate<Member> isMember) {
-    return (int)
-        store.failureDetector.workers().stream()
-            .filter(isMember.negate())
-            .filter(store.copyCount::isGoodTarget)
-            .limit(ReplicaSet.COPIES - 1)
-            .count();
+  /** Workers outside an epoch that could take a copy; never more than a writer could leave. */
+  public List<Member> otherHolders(Predicate<Member> isMember) {
+    return store.failureDetector.workers().stream()
+        .filter(isMember.negate())
+        .filter(store.copyCount::isGoodTarget)
+        .limit(ReplicaSet.COPIES - 1)
+        .toList();
   }
 
   private int copiesNeeded() {

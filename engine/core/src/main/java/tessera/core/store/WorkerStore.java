@@ -1,5 +1,6 @@
 package tessera.core.store;
 
+import java.util.function.Consumer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -68,6 +69,7 @@ public final class WorkerStore {
   private final TaskQueue reads;
   private final RequestClient requests;
   private final ReadRelay relay;
+  private final IncomingFiles incoming;
   private final Scheduler scheduler;
   private List<Message.Retention> swept = List.of();
   private int directivesSinceSweep = DIRECTIVES_BETWEEN_SWEEPS;
@@ -91,6 +93,7 @@ public final class WorkerStore {
     scope = new Scope(scheduler, failure -> LOG.warn("{}: {}", root, failure.message()));
     reads = new TaskQueue(scope, "fetch", READS_AT_ONCE);
     this.requests = requests;
+    incoming = new IncomingFiles(scope, this::onDisk);
     relay = new ReadRelay(requests, Integer.MAX_VALUE);
   }
 
@@ -142,6 +145,16 @@ public final class WorkerStore {
     }
   }
 
+  /** Writes part of a file for another worker's executor. */
+  public void append(Request.AppendRange append, Consumer<Reply> answer) {
+    incoming.append(append, answer);
+  }
+
+  /** Asks another worker to do that. */
+  public void appendOn(String address, Request.AppendRange append, Consumer<Reply> answer) {
+    requests.ask(address, append, answer);
+  }
+
   /** Deletes, in the background, the files that the directive does not retain. */
   public void sweep(Message.Directive directive) {
     List<Message.Retention> kept = directive.datasets();
@@ -149,6 +162,7 @@ public final class WorkerStore {
     if (sweeping || !due) {
       return;
     }
+    incoming.forget(id -> isGone(id, kept, directive.horizon()));
     sweeping = true;
     swept = kept;
     directivesSinceSweep = 0;
@@ -236,11 +250,15 @@ public final class WorkerStore {
     for (FileStore.Entry entry : directories) {
       if (entry.name().matches("[0-9a-f]{1,15}")) {
         long id = Long.parseLong(entry.name(), 16);
-        if (id < horizon && kept.stream().noneMatch(each -> each.dataset() == id)) {
+        if (isGone(id, kept, horizon)) {
           remove(id);
         }
       }
     }
+  }
+
+  private static boolean isGone(long dataset, List<Message.Retention> kept, long horizon) {
+    return dataset < horizon && kept.stream().noneMatch(each -> each.dataset() == dataset);
   }
 
   /** Returns the files to keep that cannot be found. */

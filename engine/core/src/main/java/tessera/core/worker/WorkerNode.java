@@ -150,6 +150,8 @@ public final class WorkerNode {
         }
 
         case Message.ClientRequest(long id, Request.ReadRange read) -> store.serve(from, id, read);
+        case Message.ClientRequest(long id, Request.AppendRange append) ->
+            store.append(append, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         case Message.ClientRequest(long id, Request.ReadShard read) ->
             tables.answer(read, reply -> Peers.reply(from, new Message.ClientReply(id, reply)));
         case Message.ClientRequest(long id, Request.Log request) -> {

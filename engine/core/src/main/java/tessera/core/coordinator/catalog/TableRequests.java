@@ -72,7 +72,7 @@ public record TableRequests(
                   .version(id)
                   .map(version -> located(version, shard))
                   .orElseGet(Reply.VersionGone::new));
-      case Request.ReadShard _, Request.ReadRange _ ->
+      case Request.ReadShard _, Request.ReadRange _, Request.AppendRange _ ->
           client.accept(Reply.badInput("only workers hold copies"));
     }
   }

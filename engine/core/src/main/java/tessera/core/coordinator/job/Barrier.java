@@ -54,7 +54,7 @@ final class Barrier {
   private final Map<Integer, Long> slowestMicros = new TreeMap<>();
   private long step = -1;
   private long startedNanos;
-  private int otherHolders;
+  private List<Member> otherHolders = List.of();
   private @Nullable Consumer<Report> open;
   private Consumer<EpochMessage.Measured> onMeasured = _ -> {};
   private boolean preparing;
@@ -130,11 +130,11 @@ final class Barrier {
     return preparing;
   }
 
-  /** Tells the members, if that is news, how many workers outside the epoch could take a copy. */
-  void offerOtherHolders(int count) {
-    if (step >= 0 && count != otherHolders) {
-      otherHolders = count;
-      streams.send(CommandTree.ROOT, new EpochMessage.OtherHolders(count));
+  /** Tells the members, if that is news, which workers outside the epoch could take a copy. */
+  void offerOtherHolders(List<Member> workers) {
+    if (step >= 0 && !workers.equals(otherHolders)) {
+      otherHolders = workers;
+      streams.send(CommandTree.ROOT, new EpochMessage.OtherHolders(workers));
     }
   }
 
