@@ -156,6 +156,24 @@ class OutputDirectoryTest {
     assertThat(directory.toFile().list()).containsOnly("part-00002", "_SUCCESS");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitThatMovedNothingIsGivenUpForAnOutputThatWasCopiedThereSince(boolean tookOver)
+      throws IOException {
+    put("part-00000", "_SUCCESS");
+    if (tookOver) {
+      claim(true);
+    }
+    OutputDirectory output = claim(true);
+    Publication failed = prepare(output, "part-00000");
+    Path later = Files.writeString(directory.resolve("part-00000"), "later");
+    Files.setLastModifiedTime(directory.resolve("_SUCCESS"), FileTime.fromMillis(0));
+
+    assertThat(output.canFinish(failed)).isFalse();
+    assertThatThrownBy(() -> output.publish(failed)).hasMessageContaining("was changed");
+    assertThat(later).hasContent("later");
+  }
+
   @Test
   void outputWhoseMarkerAnUnfinishedCommitHasRemovedIsReplaced() throws IOException {
     OutputDirectory first = claim(true);

@@ -3,10 +3,12 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -216,6 +218,39 @@ class ConfirmationTest extends CountingCluster {
 
     await(() -> replies.size() == updates);
     assertThat(get("job")).isEqualTo(100 + updates);
+  }
+
+  @Test
+  void inputIsCalledSavedOnlyOnceTheStoreHasIt() {
+    world.shared().put(INPUT, LINKS.getBytes(StandardCharsets.UTF_8));
+    cluster.offer("job", () -> ServingCluster::onGraph);
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    Submission job = submit(spec(List.of("--input", "input")).withStore(STORE));
+    BooleanSupplier announced = () -> job.events().toString().contains("no longer needs the files");
+    await(() -> kinds(job).contains("checkpoint"));
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(announced.getAsBoolean()).isFalse();
+
+    restart();
+    cluster.workers().forEach(Machine::allowSharedWrites);
+    world.eventQueue().runFor(20 * SECOND);
+    assertThat(announced.getAsBoolean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 70})
+  void storeThatListsFilesButCannotReadThemIsWaitedFor(int secondsBeforeTheLoss) {
+    serveOneKey();
+    Runnable mend = world.shared().health().failReads();
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    world.eventQueue().runFor(secondsBeforeTheLoss * SECOND);
+    cluster.workers().forEach(CountingCluster::takeAway);
+    cluster.workers().forEach(cluster::start);
+    world.eventQueue().runFor(60 * SECOND);
+
+    mend.run();
+    cluster.workers().forEach(Machine::allowSharedWrites);
+    assertThat(get("job")).isEqualTo(100);
   }
 
   private void stopLeaderWithCopiesOfFormat9() {

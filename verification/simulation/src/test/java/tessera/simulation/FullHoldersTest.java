@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.protocol.JobState;
@@ -11,6 +12,20 @@ import tessera.testkit.cluster.Submission;
 
 /** A table is published while too few disks can take its copies. */
 class FullHoldersTest extends CountingCluster {
+  @Test
+  void jobWhoseResultNoDiskTakesFailsWithinMinutesAndCanBeResumed() {
+    Submission job = submit(counting(1).withArguments(List.of("--publish=table")));
+    awaitRound(job, ROUNDS - 1);
+    List<Runnable> repairs =
+        cluster.workers().stream().map(each -> each.disk().health().fill()).toList();
+    await(() -> job.state().stopped());
+
+    assertThat(job.failure().orElseThrow().message()).contains("No space left");
+    repairs.forEach(Runnable::run);
+    job.resume();
+    await(() -> job.state() == JobState.DONE);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void workerIsLeftOutOnlyForItsOwnDisk(int sound) {

@@ -24,7 +24,9 @@ import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Disk;
 import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
@@ -81,6 +83,33 @@ class KeptGraphFaultsTest {
           .as("%s", job.flatMap(Submission::failure))
           .isIn(JobState.DONE, cancels ? JobState.CANCELLED : JobState.DONE);
       assertThat(contentsOf(graphs)).isEqualTo(end == JobState.DONE ? clean.after : clean.before);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void changeForWhichDisksLackRoomSaysSoAndLeavesTheOldGraph(int full) {
+    try (KeptGraphs graphs = withColumns(0, "")) {
+      Submission job = graphs.start(CHANGES.get(2));
+      List<Runnable> repairs = new ArrayList<>();
+      graphs.world.addObserver(
+          new Observer() {
+            @Override
+            public void created(Machine machine, Disk disk, String location) {
+              if (repairs.isEmpty() && location.contains("/checkpoint-files/")) {
+                graphs
+                    .cluster
+                    .workers()
+                    .subList(0, full)
+                    .forEach(each -> repairs.add(each.disk().health().fill()));
+              }
+            }
+          });
+      graphs.runFor(60);
+
+      assertThat(graphs.failureOf(job)).contains("No space left");
+      repairs.forEach(Runnable::run);
+      assertThat(contentsOf(graphs)).isEqualTo(CLEAN.get(2).before);
     }
   }
 

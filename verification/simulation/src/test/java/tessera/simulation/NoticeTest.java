@@ -15,6 +15,8 @@ import tessera.api.Controller;
 import tessera.api.Options;
 import tessera.api.Partitioner;
 import tessera.api.Program;
+import tessera.api.ServedTable;
+import tessera.api.TableRequest;
 import tessera.api.Tables;
 import tessera.core.worker.Departure;
 import tessera.protocol.Message.HandOver;
@@ -129,6 +131,53 @@ class NoticeTest extends CountingCluster {
 
     await(() -> exits.size() == WORKERS);
     assertThat(exits).containsOnly(new Departure("no leader answers", HandOver.PENDING));
+  }
+
+  @Test
+  void updatesAfterNoticeToAllButOneReachTheWorkerThatStays() {
+    serveOneKey();
+    leaveForGood(cluster.workers().subList(1, WORKERS));
+    int acknowledged = 0;
+    List<Reply> replies = new ArrayList<>();
+    while (exits.size() < WORKERS - 1) {
+      String id = "update " + acknowledged++;
+      var updates =
+          IntStream.range(0, KEYS)
+              .mapToObj(
+                  key ->
+                      TableRequest.CODEC.encode(
+                          new TableRequest.Update(
+                              key, 1, new TableRequest.NamedId(id + "-" + key))))
+              .toList();
+      replies.clear();
+      client.ask(new Request.Call("job", ServedTable.serviceName("counts"), updates), replies::add);
+      await(() -> !replies.isEmpty() || exits.size() == WORKERS - 1);
+    }
+
+    cluster.addWorker();
+    cluster.addWorker();
+
+    await(() -> !replies.isEmpty());
+    assertThat(get("job")).isEqualTo(100 + acknowledged);
+  }
+
+  @Test
+  void tableIsPublishedOnlyOnceAWorkerThatStaysHasIt() {
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")));
+    awaitRound(job, ROUNDS - 1);
+    List<Machine> leavers = cluster.workers();
+    leavers.forEach(each -> each.disk().health().stall(5 * SECOND));
+    world.eventQueue().runFor(3 * SECOND / 2);
+    cluster.addWorker();
+    leaveForGood(leavers);
+
+    await(() -> kinds(job).contains("published"));
+    leavers.forEach(CountingCluster::takeAway);
+
+    cluster.addWorker();
+    cluster.addWorker();
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(copiesOfTable()).isEqualTo(3);
   }
 
   @Test

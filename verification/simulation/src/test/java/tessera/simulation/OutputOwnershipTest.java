@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -301,6 +302,28 @@ class OutputOwnershipTest {
     world.eventQueue().after(SECOND, repair);
 
     assertThat(awaitStop(submit("patient", 3))).isEqualTo(JobState.DONE);
+  }
+
+  @Test
+  void nextJobFinishesAFailedCommitOfWhichTheStoreShowsNothing() {
+    Submission job = submit("first", 3);
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+            if (puts.keySet().stream().anyMatch(key -> key.startsWith("publication-"))) {
+              world.eventQueue().after(LONG_OUTAGE, world.shared().health().takeDown());
+            }
+          }
+        });
+    world.eventQueue().runFor(LONG_OUTAGE + 60 * SECOND);
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+
+    Submission next = submit("second", 3);
+    awaitStop(next);
+
+    assertThat(marker()).contains("first");
+    assertThat(next.failure().orElseThrow().message()).contains("not empty");
   }
 
   /** Leaves the store working, and the output half replaced. */

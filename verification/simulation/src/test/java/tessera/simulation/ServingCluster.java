@@ -226,6 +226,11 @@ abstract class ServingCluster {
     }
 
     void run(Scope.Body command) {
+      start(command);
+      awaitSuccess();
+    }
+
+    void start(Scope.Body command) {
       endings.clear();
       scope.start(
           "command",
@@ -233,6 +238,9 @@ abstract class ServingCluster {
             command.run();
             endings.add(Optional.empty());
           });
+    }
+
+    void awaitSuccess() {
       await(() -> !endings.isEmpty());
       assertThat(endings.getFirst()).isEmpty();
     }

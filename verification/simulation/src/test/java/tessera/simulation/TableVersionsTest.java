@@ -211,6 +211,20 @@ class TableVersionsTest {
     assertThat(kept()).containsExactly("2: night 2", "1: night 1");
   }
 
+  @Test
+  void drainDoesNotWaitForAVersionThatTheStoreHasLostToo() {
+    store = STORE;
+    publish(1);
+    world.shared().filesUnder(STORE + "/kept").forEach(world.shared()::lose);
+    erase(cluster.workers());
+    publish(2);
+    world.eventQueue().runFor(90 * SECOND);
+
+    ask(new Request.Drain(cluster.nameOf(cluster.workers().getFirst())));
+
+    assertThat(kept()).containsExactly("2: night 2");
+  }
+
   private void publishAllKinds() {
     IntStream.rangeClosed(1, 3).forEach(this::publish);
     publish(4, "--no-promote");

@@ -105,6 +105,14 @@ public record BackupDirectory(FileStore files, String location) {
 
   /** Completes the backup. It may be repeated. */
   void commit(Stored stored) throws IOException {
+    if (files.describe(dataLocation(stored.id) + STARTED).isEmpty()) {
+      if (files.describe(location + "/" + MANIFEST).isPresent() && open().id == stored.id) {
+        return;
+      }
+      // On an object store the workers go on writing, and a later backup may be here by now.
+      discard(stored.id);
+      throw new BadInputException(location + " was deleted while the backup ran; make it again");
+    }
     checkSizes(stored);
     for (String stray : strays(stored.id)) {
       new DatasetDirectory(files, stray).remove();

@@ -513,10 +513,13 @@ final class Submissions {
   }
 
   private Claims.Known knownClaims() {
-    Claims.Known known = new Claims.Known(new HashMap<>(), new ArrayList<>());
+    Claims.Known known = new Claims.Known(new HashMap<>(), new ArrayList<>(), new ArrayList<>());
     for (JobRun job : jobs.all()) {
       if (job.state().stopped()) {
         known.stopped().add(job.metadata().job().staging());
+        if (job.state() == JobState.FAILED && job.metadata().publication.get().isPresent()) {
+          known.committing().add(job.metadata().job().staging());
+        }
       } else {
         known.running().put(job.metadata().job().staging(), job.name());
       }

@@ -62,7 +62,10 @@ public record Admission(Environment environment) {
    */
   DriverMessage.Admitted admit(DriverMessage.Admit request, LeaderProxy leader) {
     Claims.Known known =
-        new Claims.Known(request.claims().running(), new ArrayList<>(request.claims().stopped()));
+        new Claims.Known(
+            request.claims().running(),
+            new ArrayList<>(request.claims().stopped()),
+            request.claims().committing());
     Claims claims = new Claims(environment.files(), known, leader.scope::sleep);
     long startNanos = environment.scheduler().nowNanos();
     for (int attempt = 1; ; attempt++) {
@@ -146,12 +149,7 @@ public record Admission(Environment environment) {
           "%s holds an output that may be later than the backup, and the job would replace it; move it away first"
               .formatted(location));
     }
-    String atFirst = request.context().map(JobMetadata.Context::replacedOutput).orElse(replaced);
-    if (!replaced.isEmpty() && !replaced.equals(atFirst)) {
-      throw new Failure.Expected(
-          "%s holds an output that may have been written after %s was submitted; move it away and resume the job, or run the job anew"
-              .formatted(location, spec.name()));
-    }
+    refuseLaterOutput(request, location, replaced);
     return new DriverMessage.Admitted(
         new JobMetadata.Submitted(
             spec.withVolumes(volumesOf(spec, job)), location, claim, serves, needs),
@@ -214,10 +212,24 @@ public record Admission(Environment environment) {
     awaitVolume(_ -> output.requireMounted(job.spec().volumes()), leader);
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
       claims.reacquire(job.output());
+      if (publication.isEmpty()) {
+        refuseLaterOutput(
+            request, job.output(), OutputFiles.identify(environment.files(), job.output()));
+      }
     } else {
       requirePublished(job);
     }
     return job;
+  }
+
+  private static void refuseLaterOutput(
+      DriverMessage.Admit request, String location, String present) {
+    String atFirst = request.context().map(JobMetadata.Context::replacedOutput).orElse(present);
+    if (!present.isEmpty() && !present.equals(atFirst)) {
+      throw new Failure.Expected(
+          "%s holds an output that may have been written after %s was submitted; move it away and resume the job, or run the job anew"
+              .formatted(location, request.spec().name()));
+    }
   }
 
   /** Checks that the job's output is there, and has not been replaced. Runs none of its code. */

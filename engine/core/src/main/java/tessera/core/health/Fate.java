@@ -131,7 +131,7 @@ public final class Fate {
         switch (fault) {
           case Fault.Outage _ -> attemptsLeft || isPatient();
           case Fault.OfDisk _, Fault.OfHolder _ ->
-              attemptsLeft || isPatient() || isRulingOutDisks();
+              attemptsLeft || isPatientWithDisks() || isRulingOutDisks();
           case Fault.UnknownStore _, Fault.MissingFile _ ->
               (patience.knowsItsStores() || !everywhere) && (attemptsLeft || isPatient());
           case Fault.Refused _ -> attemptsLeft || patience.isEndless();
@@ -284,13 +284,30 @@ public final class Fate {
 
   /** Whether the outage is still short enough to be waited for. */
   private boolean isPatient() {
+    return outageTicks() < patience.outageTicks();
+  }
+
+  /** Disks that could not take the job's result get less time. */
+  private boolean isPatientWithDisks() {
+    boolean refusedResult =
+        attempts.stream()
+            .anyMatch(
+                each ->
+                    each.end() instanceof Faults faults
+                        && faults.first() instanceof Fault.OfHolder);
+    return refusedResult && !patience.isEndless()
+        ? outageTicks() < Patience.RESULT_TICKS
+        : isPatient();
+  }
+
+  private long outageTicks() {
     List<Attempt> failed =
         attempts.stream().filter(each -> pauses(each) || roomIn(each).isPresent()).toList();
     long ticks = 0;
     for (int at = 1; at < failed.size(); at++) {
       ticks += Math.min(MAX_GAP_TICKS, failed.get(at).endedTick() - failed.get(at - 1).endedTick());
     }
-    return ticks < patience.outageTicks();
+    return ticks;
   }
 
   private static boolean pauses(Attempt attempt) {

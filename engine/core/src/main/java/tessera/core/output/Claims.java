@@ -40,8 +40,13 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
    * The claims of this cluster's own jobs, whose leases need no watching.
    *
    * @param running each with its job's name
+   * @param committing those of the stopped whose publication is recorded, and must be finished
    */
-  public record Known(Map<Long, String> running, List<Long> stopped) {}
+  public record Known(Map<Long, String> running, List<Long> stopped, List<Long> committing) {
+    public Known(Map<Long, String> running, List<Long> stopped) {
+      this(running, stopped, List.of());
+    }
+  }
 
   /** An output directory's entries: the numbers of its claims, and all else. */
   record Listing(List<Long> claims, List<FileStore.Entry> content) {
@@ -69,11 +74,13 @@ public record Claims(FileStore files, Known known, Consumer<Duration> sleep) {
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       Listing present = Listing.of(files, location);
       boolean interrupted =
-          !present.claims.isEmpty() && OutputFiles.markerOf(files, location).isEmpty();
+          present.claims.stream().anyMatch(known.committing::contains)
+              || (!present.claims.isEmpty() && OutputFiles.markerOf(files, location).isEmpty());
       if (interrupted) {
         refuseRunning(location, present.claims);
         for (long other : present.claims) {
-          new OutputDirectory(files, location, other).finishInterruptedCommit();
+          new OutputDirectory(files, location, other)
+              .finishInterruptedCommit(known.committing.contains(other));
         }
         Listing after = Listing.of(files, location);
         if (!present.claims.containsAll(after.claims)) {

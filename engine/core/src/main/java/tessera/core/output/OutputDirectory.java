@@ -186,6 +186,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .toList();
     Publication publication = new Publication(location, all, overwrite, BIN, lower);
     recordVersions(publication, staged);
+    new PreparedOver(this, publication).record(found);
     files.write(staging() + "/" + PLAN + Long.toHexString(epoch), publication.encode());
     return publication;
   }
@@ -212,9 +213,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     return versions;
   }
 
-  /** Its name ends with the epoch, as that of the staged marker does. */
   private String versionsFile(Publication publication) {
-    return staging() + "/" + VERSIONS + stagedSuccessFile(publication).replaceFirst("(?s).*-", "");
+    return staging() + "/" + VERSIONS + publication.epoch();
   }
 
   private boolean isHigherThan(long other) {
@@ -236,7 +236,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
 
   private Progress progressOf(Publication publication) throws IOException {
     // In this order, since files only move from the staging directory to the output.
-    Set<String> staged = OutputFiles.lengthsOf(files.list(staging())).keySet();
+    List<FileStore.Entry> entries = files.list(staging());
+    Set<String> staged = OutputFiles.lengthsOf(entries).keySet();
     List<String> moved =
         publication.winners().entrySet().stream()
             .filter(file -> !staged.contains(file.getValue()))
@@ -244,11 +245,24 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .toList();
     boolean hasBin = files.describe(bin()).isPresent();
     if (hasBin && moved.isEmpty()) {
-      return Progress.NOTHING_MOVED;
+      return hasAnotherOutput(publication, entries) ? Progress.CHANGED : Progress.NOTHING_MOVED;
     }
     Progress progress = progressAfterDiscard(publication, moved);
     // Beside a bin, a staged file was more likely removed than moved.
     return hasBin && progress == Progress.UNVERIFIED ? Progress.CHANGED : progress;
+  }
+
+  /** The bin is looked for again, since another leader may have moved the new files meanwhile. */
+  private boolean hasAnotherOutput(Publication publication, List<FileStore.Entry> staged)
+      throws IOException {
+    if (!publication.overwrite()) {
+      return false;
+    }
+    Map<String, String> versions = recordedVersions(publication);
+    boolean byVersion =
+        staged.stream().anyMatch(each -> each.version().equals(versions.get(each.name())));
+    return new PreparedOver(this, publication).isReplaced(byVersion)
+        && files.describe(bin()).isPresent();
   }
 
   /**
@@ -346,8 +360,13 @@ public record OutputDirectory(FileStore files, String location, long claim) {
    * output. Like a deposed leader, the caller may do so at the same time as anyone else.
    */
   public void finishInterruptedCommit() throws IOException {
+    finishInterruptedCommit(/* recorded= */ false);
+  }
+
+  /** One whose publication is known to be recorded has begun, even if the store shows nothing. */
+  void finishInterruptedCommit(boolean recorded) throws IOException {
     Optional<Publication> plan = planAmong(files.list(staging()));
-    if (plan.isPresent() && hasBegun(plan.get()) && isPending(plan.get())) {
+    if (plan.isPresent() && (recorded || hasBegun(plan.get())) && isPending(plan.get())) {
       LOG.info("finishing the interrupted commit of {}", staging());
       try {
         publish(plan.get());

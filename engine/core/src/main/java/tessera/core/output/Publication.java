@@ -24,6 +24,11 @@ public record Publication(
     List<String> earlierStagings) {
   private static final String END = "end";
 
+  /** In hexadecimal, as it ends the staged marker's name. */
+  String epoch() {
+    return winners.getOrDefault(OutputFiles.SUCCESS, "").replaceFirst("(?s).*-", "");
+  }
+
   /** As lines of text. The location is left out, since a reader may know it by another name. */
   byte[] encode() {
     StringBuilder text = new StringBuilder();

@@ -315,12 +315,12 @@ public final class Dataset {
   /** Whether a drain waits for a file of which every copy is known to be gone. */
   public boolean blocksDrainForGood() {
     CopyCount.Census census = repair.census();
-    return storeCopy.isEmpty()
-        && recorded.stream()
-            .flatMap(each -> each.files().stream())
-            .filter(census::isDestroyed)
-            .flatMap(file -> census.liveHolders(file).stream())
-            .anyMatch(store.health::isDrained);
+    return recorded.stream()
+        .flatMap(each -> each.files().stream())
+        .filter(census::isDestroyed)
+        .filter(file -> storeCopy.stream().allMatch(copy -> copy.hasLostPartOf(file)))
+        .flatMap(file -> census.liveHolders(file).stream())
+        .anyMatch(store.health::isDrained);
   }
 
   /** A holder has looked for its copy, and not found it whole. */
@@ -363,9 +363,12 @@ public final class Dataset {
         .toList();
   }
 
+  boolean isRecomputable() {
+    return owner.filter(Owner::isRecomputable).isPresent();
+  }
+
   private int copiesNeeded() {
-    boolean recomputable = owner.filter(Owner::isRecomputable).isPresent();
-    int needed = recomputable ? store.copyCount.possible() : store.copyCount.needed();
+    int needed = isRecomputable() ? store.copyCount.possible() : store.copyCount.needed();
     return Math.max(needed, owner.map(Owner::leastCopies).orElse(1));
   }
 

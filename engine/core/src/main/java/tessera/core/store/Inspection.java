@@ -116,8 +116,14 @@ public sealed interface Inspection {
     }
   }
 
-  /** Compares one file with its checksums. */
-  record Scrub(SavedFileName file, List<Segment> segments) implements Inspection {
+  /**
+   * Compares one file with its checksums.
+   *
+   * @param needsProof whether a file that cannot be read is a failure of the store, as on HDFS
+   *     without its DataNodes. Otherwise it is bad, which suits a caller that can write it again
+   */
+  record Scrub(SavedFileName file, List<Segment> segments, boolean needsProof)
+      implements Inspection {
     private static final Logger LOG = LoggerFactory.getLogger(Scrub.class);
 
     @Override
@@ -138,6 +144,9 @@ public sealed interface Inspection {
         return List.of();
       } catch (IOException | UncheckedIOException e) {
         if (directory.files().describe(directory.locationOf(file)).isPresent()) {
+          if (needsProof) {
+            throw e;
+          }
           LOG.warn("cannot read {}: {}", directory.locationOf(file), e.toString());
         }
         return List.of(file);

@@ -168,7 +168,7 @@ public final class SharedFiles {
     long bytes = segments.stream().mapToLong(Segment::bytes).sum();
     ticksToScrub = Math.max(ticksToScrub, bytes / SCRUB_BYTES_PER_TICK);
     scrubbing = true;
-    inspect(new Inspection.Scrub(file, segments), () -> scrubbing = false);
+    inspect(new Inspection.Scrub(file, segments, /* needsProof= */ false), () -> scrubbing = false);
   }
 
   private void inspect(Inspection work, Runnable done) {

@@ -74,7 +74,8 @@ public final class StoreCheck {
       var segments = manifest.segmentsByFile();
       for (SavedFile file : files) {
         var scrub =
-            new Inspection.Scrub(file.name(), segments.getOrDefault(file.name(), List.of()));
+            new Inspection.Scrub(
+                file.name(), segments.getOrDefault(file.name(), List.of()), /* needsProof= */ true);
         waiting.add(new Read(scrub, waiting.size(), 0));
       }
     }

@@ -134,7 +134,14 @@ public final class StoreCopy {
 
   /** Whether the recorded manifest is known to survive the loss of every worker. */
   public boolean isCurrent() {
-    return lacksNothing() && !upkeep.isUnreachable();
+    return lacksNothing() && !isInDoubt();
+  }
+
+  private boolean isInDoubt() {
+    return upkeep.isUnreachable()
+        || lastCopy().stream()
+            .flatMap(copy -> copy.files().stream())
+            .anyMatch(file -> upkeep.isUnreadable(file.name()));
   }
 
   /** Whether it had all of the recorded manifest when it was last seen. */
@@ -147,12 +154,17 @@ public final class StoreCopy {
     if (!upkeep.wasSeenSince(tick)) {
       upkeep.listSoon();
     }
-    return !upkeep.isUnreachable() && upkeep.wasSeenSince(tick);
+    return !isInDoubt() && upkeep.wasSeenSince(tick);
   }
 
   /** Whether it has the manifest with this id or a later one, under any later leader too. */
   public boolean covers(long id) {
     return records.getFirst().copy.filter(copy -> copy.id() >= id && isWhole(copy)).isPresent();
+  }
+
+  /** Whether it has a serving job's input, under any later leader too. */
+  public boolean hasInput() {
+    return records.getFirst().copy.filter(Manifest::hasInput).isPresent();
   }
 
   /** Whether going back to the {@link #manifest} would undo nothing that a client has been told. */
@@ -186,7 +198,7 @@ public final class StoreCopy {
   Status.InStore state() {
     if (manifest().isEmpty() || records.getFirst().copy.isEmpty()) {
       return Status.InStore.NOT_YET;
-    } else if (upkeep.isUnreachable()) {
+    } else if (isInDoubt()) {
       return Status.InStore.UNKNOWN;
     }
     return lacksNothing() ? Status.InStore.CURRENT : Status.InStore.OLDER;
@@ -263,6 +275,16 @@ public final class StoreCopy {
     return Optional.ofNullable(copied.get(segment)).filter(at -> !upkeep.isBad(at.file()));
   }
 
+  /** Whether the copy of some segment of a workers' file is known to be gone or damaged. */
+  boolean hasLostPartOf(SavedFile file) {
+    return !upkeep.isUnreachable()
+        && copied.entrySet().stream()
+            .anyMatch(
+                each ->
+                    each.getKey().file().equals(file.name())
+                        && upkeep.isBad(each.getValue().file()));
+  }
+
   /** The dataset's manifest is being erased, so nothing may go back to a copy of it. */
   public void forget() {
     endPass();
@@ -320,7 +342,7 @@ public final class StoreCopy {
   private void beginIfDue(Manifest next) {
     boolean due =
         pass.map(each -> !each.source.files().equals(next.files()) && isStuck(each, next))
-            .orElseGet(() -> !isCopied(next) || needlesslyHasForeignFiles(next));
+            .orElseGet(() -> !isCopied(next) || needlesslyHasUnreliableFiles(next));
     if (!due || !upkeep.hasDirectory() || !isWhole(next)) {
       return;
     }
@@ -334,17 +356,22 @@ public final class StoreCopy {
     long ageNanos = owner.map(Dataset.Owner::ageNanos).orElse(0L);
     pass = Optional.of(new Pass(next, ageNanos, dataset.pin(next), transfer, firstStamp));
     transfer.copyRest(
-        next.withShared(each -> find(each).filter(at -> at.file().fork() == store.fork())),
+        next.withShared(each -> find(each).filter(at -> !isUnreliable(at.file()))),
         new Place(dataset.id(), ""),
         new Place(0, directory()));
     pass.ifPresent(this::endIfCopied);
   }
 
-  /** Whether it relies on files of another fork for something that the workers have. */
-  private boolean needlesslyHasForeignFiles(Manifest source) {
+  /** Whether another fork may delete the file, or it could not be read. */
+  private boolean isUnreliable(SavedFileName file) {
+    return file.fork() != store.fork() || upkeep.isUnreadable(file);
+  }
+
+  /** Whether it relies on such files for something that the workers have. */
+  private boolean needlesslyHasUnreliableFiles(Manifest source) {
     return lastCopy().stream()
         .flatMap(copy -> copy.files().stream())
-        .anyMatch(file -> store.isForeign(file) && !source.files().contains(file));
+        .anyMatch(file -> isUnreliable(file.name()) && !source.files().contains(file));
   }
 
   /** Why the manifest that is being copied cannot be read from the workers, if it cannot. */

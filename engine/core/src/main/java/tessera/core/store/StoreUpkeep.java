@@ -41,6 +41,10 @@ final class StoreUpkeep {
   private final StoreCopy copy;
   private final Set<SavedFileName> missing = new HashSet<>();
   private final Set<SavedFileName> damaged = new HashSet<>();
+
+  /** Those of them that merely could not be read. They are copied again, but not given up. */
+  private final Set<SavedFileName> unproven = new HashSet<>();
+
   private final Deque<SavedFileName> unscrubbed = new ArrayDeque<>();
   private boolean hasDirectory;
   private boolean unreachable;
@@ -80,7 +84,11 @@ final class StoreUpkeep {
   }
 
   boolean isBad(SavedFileName file) {
-    return missing.contains(file) || damaged.contains(file);
+    return missing.contains(file) || (damaged.contains(file) && !unproven.contains(file));
+  }
+
+  boolean isUnreadable(SavedFileName file) {
+    return unproven.contains(file);
   }
 
   /** At most once a second, since a serving job's copy changes far more often. */
@@ -153,17 +161,29 @@ final class StoreUpkeep {
         store.clock.now()
             + segments.stream().mapToLong(Segment::bytes).sum() / SCRUB_BYTES_PER_TICK;
     inspect(
-        new Inspection.Scrub(file, segments),
+        new Inspection.Scrub(file, segments, /* needsProof= */ false),
         bad -> {
           scrubbing = false;
           if (bad.isPresent()) {
-            damaged.remove(file);
+            if (!damaged.remove(file) && !bad.get().isEmpty()) {
+              prove(file, segments);
+            }
             noteBad(damaged, bad.get());
+            unproven.retainAll(damaged);
           }
           if (unscrubbed.isEmpty()) {
             rest(manifest);
           }
         });
+  }
+
+  private void prove(SavedFileName file, List<Segment> segments) {
+    unproven.add(file);
+    if (!store.staying().isEmpty()) {
+      inspect(
+          new Inspection.Scrub(file, segments, /* needsProof= */ true),
+          bad -> bad.ifPresent(files -> files.forEach(unproven::remove)));
+    }
   }
 
   /** A file may have failed only that one read, so a damaged one is soon read again. */

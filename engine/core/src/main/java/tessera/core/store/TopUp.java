@@ -58,7 +58,7 @@ public final class TopUp {
     int wanted = needed.getAsInt();
     CopyCount.Census census = dataset.repair.census();
     for (SavedFile file : files) {
-      if (!census.isSafe(file, wanted)) {
+      if (!census.isSafe(file, wanted) || needsRescue(file, census)) {
         copies
             .computeIfAbsent(file, this::newCopy)
             .advance(store.staying(), wanted, targets -> targets.size() >= wanted);
@@ -69,6 +69,14 @@ public final class TopUp {
     return copies.values().stream().allMatch(Copy::isDurable)
         ? Optional.of(copies.values().stream().map(Copy::relocation).toList())
         : Optional.empty();
+  }
+
+  /**
+   * Whether only leavers hold it, and a worker stays. {@link Repair} might hand it over only after
+   * it was confirmed, and their grace has ended.
+   */
+  private boolean needsRescue(SavedFile file, CopyCount.Census census) {
+    return census.remaining(file) == 0 && census.awaitsHandOver(file) && !dataset.isRecomputable();
   }
 
   /** Whether some file cannot be read, and so must be written again. */

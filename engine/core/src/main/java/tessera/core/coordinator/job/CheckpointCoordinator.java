@@ -81,6 +81,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private boolean suspended;
 
   private boolean hasRestored;
+  private boolean owesInputNote;
   private Set<String> workersAtLastRepair = Set.of();
 
   /** When the tables were last restored, or a checkpoint of them was begun. */
@@ -109,6 +110,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
       // An upgrade erases a batch job's checkpoint, and leaves the copy.
       dataset.storeCopy().ifPresent(StoreCopy::forget);
     }
+    owesInputNote = metadata.hasSavedInput() && storeLacksInput();
     history = new SavedHistory(metadata, dataset, pageBytes);
     state = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
     boolean serves = metadata.job().serves();
@@ -298,7 +300,21 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   @Override
   public void copiesChanged() {
+    announceInputIfSafe();
     replies.sendThoseDue();
+  }
+
+  /** The user may then delete the files, so the store must have the input too. */
+  private void announceInputIfSafe() {
+    if (owesInputNote && !storeLacksInput() && metadata.ending.get().isEmpty()) {
+      owesInputNote = false;
+      String message = "The job has saved its input, and no longer needs the files";
+      metadata.events.add("note", Field.of("message", message));
+    }
+  }
+
+  private boolean storeLacksInput() {
+    return dataset.storeCopy().filter(copy -> !copy.hasInput()).isPresent();
   }
 
   private void saveAgain() {
@@ -338,10 +354,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
         metadata.job().serves() ? changes : metadata.events.flush(changes),
         () -> {
           announce(manifest, state.committed(now()), slowest);
-          if (savesInput && metadata.ending.get().isEmpty()) {
-            String message = "The job has saved its input, and no longer needs the files";
-            metadata.events.add("note", Field.of("message", message));
-          }
+          owesInputNote |= savesInput;
+          announceInputIfSafe();
           answerClients.run();
           replies.sendThoseDue();
           shared.ifPresent(SharedFiles::sweep);

@@ -1,0 +1,82 @@
+package tessera.core.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static tessera.core.output.OutputFiles.SUCCESS;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tessera.core.spi.FileStore;
+
+/**
+ * The old output that a publication was prepared over. A commit that is taken up again days later
+ * replaces no other that has the same names. Methods block.
+ */
+record PreparedOver(OutputDirectory output, Publication publication) {
+  private String file() {
+    return output.staging() + "/_over-" + publication.epoch();
+  }
+
+  void record(List<FileStore.Entry> old) throws IOException {
+    if (!old.isEmpty()) {
+      String lines =
+          old.stream()
+              .map(each -> each.name() + "/" + each.bytes() + "/" + each.version() + "\n")
+              .collect(Collectors.joining());
+      output.files().write(file(), lines.getBytes(UTF_8));
+    }
+  }
+
+  /**
+   * Whether somebody has written over it since.
+   *
+   * @param byVersion false if the directory was copied as a whole, so that only lengths tell
+   */
+  boolean isReplaced(boolean byVersion) throws IOException {
+    FileStore files = output.files();
+    Map<String, String> recorded = new HashMap<>();
+    OutputFiles.read(files, file())
+        .orElse("")
+        .lines()
+        .map(line -> line.split("/", 2))
+        .forEach(fields -> recorded.put(fields[0], fields[fields.length - 1]));
+    if (recorded.isEmpty()) {
+      return false;
+    }
+    List<FileStore.Entry> other =
+        files.list(output.location()).stream()
+            .filter(
+                each -> {
+                  String was = recorded.get(each.name());
+                  return was != null
+                      && !(byVersion
+                          ? was.equals(each.bytes() + "/" + each.version())
+                          : was.startsWith(each.bytes() + "/"));
+                })
+            .toList();
+    if (other.isEmpty()) {
+      return false;
+    }
+    // What a discard has left is cleared, so only a file in both listings counts.
+    files.clearAfterDiscard(output.location(), Set.of(), output.bin());
+    Set<FileStore.Entry> left = Set.copyOf(files.list(output.location()));
+    List<String> written =
+        other.stream().filter(left::contains).map(FileStore.Entry::name).toList();
+    if (publication.earlierStagings().isEmpty()) {
+      return !written.isEmpty();
+    }
+    // The job of an earlier claim may have committed meanwhile, or have begun to.
+    return written.contains(SUCCESS)
+        && OutputFiles.read(files, output.location() + "/" + SUCCESS)
+            .filter(
+                text ->
+                    OutputFiles.Marker.parse(text)
+                        .map(marker -> OutputDirectory.stagingName(marker.claim()))
+                        .filter(publication.earlierStagings()::contains)
+                        .isEmpty())
+            .isPresent();
+  }
+}
