@@ -10,6 +10,6 @@ Date: 2027-01-07. Status: fixed.
 
 **The fix.** A job that borrows because it has lent passes the debt on to the first borrower.
 
-**The test.** `JobProcessesTest.threeJobsThatGrowInTurnFailNoneOfThem`.
+**The test.** `JobProcessesTest.threeJobsThatGrowInTurnFailNoneOfThem`. Since heaps are reserved, all three jobs of the case fitted, and it could not be set up. The two small ones now grow to 1,200 MiB, so that one job must wait.
 
 **The cost.** None.

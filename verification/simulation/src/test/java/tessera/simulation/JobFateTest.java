@@ -606,6 +606,22 @@ class JobFateTest {
         .anyMatch(each -> each.get("cause").equals(Optional.of("worker-4 is slow")));
   }
 
+  /** Passes only while its bug shows: nothing measures the leader. */
+  @Test
+  @Tag("known-bug")
+  void leaderWithASlowLinkIsReplaced() {
+    start(3, 4);
+    run(rounds(_ -> sleep(SECOND / 20)));
+    await(() -> count("round") > 0);
+    Machine slow = leader();
+
+    cluster.workers().forEach(worker -> slow.setDelayTo(worker, SECOND / 5));
+    world.eventQueue().runFor(MINUTE);
+
+    assertThat(leader()).isEqualTo(slow);
+    assertThat(count("slow_machine")).isZero();
+  }
+
   @Test
   void nextJobDoesNotWaitLongForAWorkerThatIsKnownToBeSlow() {
     start(5);

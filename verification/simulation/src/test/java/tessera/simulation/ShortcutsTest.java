@@ -1,9 +1,11 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,6 +24,7 @@ import tessera.core.shuffle.ShuffleSettings;
 import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
 import tessera.protocol.EpochMessage;
+import tessera.protocol.Event;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
 import tessera.simulation.workload.LedgerWorkload;
@@ -81,6 +85,18 @@ class ShortcutsTest {
     assertThat(run(round, stage -> stage.submission().onRound(round, () -> cutOthers(stage))))
         .isEmpty();
     assertThat(bytesByHop[Grid.SHORTCUT] > 0 || round == 1).isTrue();
+  }
+
+  /** Passes only while its bug shows. */
+  @Test
+  @Tag("known-bug")
+  void saturatedNetworkOfEqualLinksGetsNobodyNamedSlow() {
+    List<Event> events = new ArrayList<>();
+    run(1, stage -> stage.submission().onEvent(events::add));
+
+    assertThrows(
+        AssertionError.class,
+        () -> assertThat(events).noneMatch(event -> event.kind().equals("slow_machine")));
   }
 
   @Test
