@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Row;
 import tessera.graph.saved.Import;
 import tessera.jobs.pagerank.PageRank;
 import tessera.testkit.JobResult;
@@ -293,6 +295,39 @@ class LinkRulesTest {
         "log.csv", "1,4,\200z,\201\n1,5,\220a,\201b\n".getBytes(StandardCharsets.ISO_8859_1));
 
     assertThat(rank("--input=log.csv --columns=0,1 " + rule).byKey()).containsOnlyKeys("1", "5");
+  }
+
+  @Test
+  void conditionSkipsNoFileOfATableOfRemovedPages() throws IOException {
+    byte[] part = InputFormatsTest.parquet(Row.Type.INT64, 3, 4);
+    String log =
+        """
+        {"protocol":{"minReaderVersion":1,"minWriterVersion":2}}
+        {"metaData":{"id":"t","format":{"provider":"parquet","options":{}},"partitionColumns":["id","status"],\
+        "configuration":{},"schemaString":"{'type':'struct','fields':[\
+        {'name':'other','type':'long','nullable':true,'metadata':{}},\
+        {'name':'id','type':'long','nullable':true,'metadata':{}},\
+        {'name':'status','type':'long','nullable':true,'metadata':{}}]}"}}
+        {"add":{"path":"0.parquet","partitionValues":{"id":"3","status":"404"},"size":%d,"modificationTime":0,"dataChange":true}}
+        """
+            .formatted(part.length)
+            .replace("'", "\\\"");
+    tester.file("gone/0.parquet", part).file("gone/_delta_log/" + "0".repeat(20) + ".json", log);
+    tester.file("links.csv", "src,dst,status\n1,2,200\n3,4,200\n");
+
+    assertThat(rank("--input=links.csv --header --where=status=200 --removed=gone").byKey())
+        .containsOnlyKeys("1", "2");
+  }
+
+  @Test
+  void changesWhoseLinksHaveAnotherNameWipeNoLinks() {
+    tester.file("base.jsonl", "{\"id\":1,\"out\":[2]}\n");
+    tester.file("renamed.jsonl", "{\"id\":1,\"links\":[3]}\n").file("failed.jsonl", "{\"id\":1}\n");
+    String options = "--input=base.jsonl --columns=id,out --changes=";
+
+    assertThat(rank(options + "failed.jsonl").byKey()).containsOnlyKeys("1");
+    assertThatThrownBy(() -> rank(options + "renamed.jsonl"))
+        .hasMessageContaining("the list \"links\"");
   }
 
   private void save(String... options) {

@@ -52,6 +52,11 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
   }
 
   @Override
+  public EdgeReader ofLists() {
+    return new EdgeFiles(records, EdgeOptions.NONE);
+  }
+
+  @Override
   public List<Split> splitIfAny(FileInput input, long targetBytes) throws IOException {
     return split(input, targetBytes, /* mayBeEmpty= */ true);
   }

@@ -24,6 +24,11 @@ public interface EdgeReader {
     throw new UnsupportedOperationException("this reader knows no tables");
   }
 
+  /** For other lists than the edges: a reader that skips no file for a condition on those. */
+  default EdgeReader ofLists() {
+    return this;
+  }
+
   /** Cuts one location, to be read with the default settings. */
   default List<Split> split(String location, long targetBytes) throws IOException {
     return split(FileInput.of(location), targetBytes);

@@ -79,6 +79,18 @@ public record EdgeSurvey(
     }
   }
 
+  /** Throws if a batch of JSON has its links under another name, so that all would be null. */
+  public void refuseRenamedLinks(List<Split> batch) throws IOException {
+    List<Split> files =
+        batch.stream().filter(split -> !Recipes.isRecipe(split.location())).toList();
+    if (!files.isEmpty()
+        && !files.getFirst().settings().columns().isEmpty()
+        && kindOf(files.getFirst()) == InputKind.JSON) {
+      String target = files.getFirst().settings().columns().get(1);
+      TableCheck.refuseOtherList(records, files, target, new Sample().sinkFor(files.getFirst()));
+    }
+  }
+
   private boolean hasOptionalColumns(Split split) {
     return !new Sample().sinkFor(split).optionalColumns(Schema.Format.PARQUET).isEmpty();
   }

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,29 @@ public final class TableCheck {
       throw new BadInputException(
           "%s: no file of the input has the column \"%s\"; this one has %s; choose among them with --columns"
               .formatted(search.first.location(), unseen.getFirst(), search.first));
+    }
+  }
+
+  /** Throws if no file has this column, but one has a list of another name. */
+  public static void refuseOtherList(
+      RecordFiles files, List<Split> splits, String column, RecordSink reader) throws IOException {
+    if (column.matches("[0-9]+")) {
+      return;
+    }
+    SortedSet<String> lists = new TreeSet<>();
+    Search search =
+        new Search(
+            reader,
+            field -> {
+              lists.add(field.list());
+              return field.encloses(column);
+            });
+    search.run(files, splits);
+    lists.remove("");
+    if (!search.ended && !lists.isEmpty()) {
+      throw new BadInputException(
+          "%s: no file of its batch has the column \"%s\", so its pages would have no links; rename the list \"%s\" if that holds them, or else give one record the column as null"
+              .formatted(splits.getFirst().location(), column, Printable.of(lists.getFirst())));
     }
   }
 

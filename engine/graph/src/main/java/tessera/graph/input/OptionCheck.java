@@ -65,13 +65,16 @@ public final class OptionCheck {
 
   /** Does nothing after the first time, or if this only lists again what a release has loaded. */
   public void once(
-      Optional<SavedGraph> saved, List<Split> edges, List<Split> changes, List<Split> vertices)
+      Optional<SavedGraph> saved,
+      List<Split> edges,
+      List<List<Split>> batches,
+      List<Split> vertices)
       throws IOException {
     if (done || store.rules().isEarlier()) {
       return;
     }
     done = true;
-    Steps.Check work = () -> check(saved, edges, changes, vertices);
+    Steps.Check work = () -> check(saved, edges, batches, vertices);
     if (edges.stream().mapToLong(Split::bytes).sum() < LARGE_BYTES) {
       work.run();
     } else {
@@ -80,7 +83,10 @@ public final class OptionCheck {
   }
 
   private void check(
-      Optional<SavedGraph> saved, List<Split> edges, List<Split> changes, List<Split> vertices)
+      Optional<SavedGraph> saved,
+      List<Split> edges,
+      List<List<Split>> batches,
+      List<Split> vertices)
       throws IOException {
     if (input.vertexColumn().isPresent() && input.vertices().isEmpty()) {
       throw new BadInputException("--vertices-column does not apply without --vertices");
@@ -93,6 +99,7 @@ public final class OptionCheck {
     boolean textIds = input.ids() == GraphInput.Ids.TEXT || savedNames;
     Columns columns = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     EdgeSurvey survey = new EdgeSurvey(records, input.edgeOptions(), columns, textIds);
+    List<Split> changes = batches.stream().flatMap(List::stream).toList();
     List<Split> links = Stream.concat(edges.stream(), changes.stream()).toList();
 
     Set<FormatOption> unused = FormatOption.unused(given(), links, survey::kindOf);
@@ -122,6 +129,12 @@ public final class OptionCheck {
         .distinct()
         .forEach(notes);
     survey.run(links, notes);
+    for (List<Split> batch : batches) {
+      survey.refuseRenamedLinks(batch);
+    }
+    if (!changes.isEmpty()) {
+      survey.refuseRenamedLinks(edges);
+    }
     if (saved.isEmpty() && input.edgeOptions().rows()) {
       survey.requireTarget(links, input.location());
     } else if (saved.isPresent() && !input.edgeOptions().filters().isEmpty()) {

@@ -153,19 +153,23 @@ public record GraphFiles(
     Optional<SavedGraph> saved = saved();
     List<List<Split>> inputs = new ArrayList<>();
     inputs.add(saved.isPresent() ? saved.get().splits(store) : List.of());
-    inputs.add(saved.isPresent() ? List.of() : split(edges, splitBytes));
-    inputs.add(vertices.isPresent() ? split(vertices.get(), splitBytes) : List.of());
-    inputs.add(redirects.isPresent() ? splitUnlessEmpty(redirects.get(), splitBytes) : List.of());
+    inputs.add(saved.isPresent() ? List.of() : split(reader, edges, splitBytes));
+    inputs.add(
+        vertices.isPresent() ? split(reader.ofLists(), vertices.get(), splitBytes) : List.of());
+    inputs.add(
+        redirects.isPresent()
+            ? splitUnlessEmpty(reader.ofLists(), redirects.get(), splitBytes)
+            : List.of());
     inputs.add(
         changes.removed().isPresent()
-            ? splitUnlessEmpty(FileInput.of(changes.removed().get()), splitBytes)
+            ? splitUnlessEmpty(reader.ofLists(), FileInput.of(changes.removed().get()), splitBytes)
             : List.of());
     for (String path : changes.paths()) {
       List<Split> changed =
           changes.since().isPresent()
               ? reader.splitAdded(
                   edges.withLocations(List.of(path)), changes.since().get(), splitBytes)
-              : splitUnlessEmpty(edges.withLocations(List.of(path)), splitBytes);
+              : splitUnlessEmpty(reader, edges.withLocations(List.of(path)), splitBytes);
       boolean isTable = changed.stream().anyMatch(split -> split.part().isPresent());
       inputs.addAll(
           isTable || store.rules().isEarlier()
@@ -173,7 +177,7 @@ public record GraphFiles(
               : ChangeBatches.of(path, changed));
     }
     if (check.isPresent()) {
-      List<Split> changed = inputs.stream().skip(REMOVED + 1).flatMap(List::stream).toList();
+      List<List<Split>> changed = inputs.stream().skip(REMOVED + 1).toList();
       check.get().once(saved, inputs.get(EDGES), changed, inputs.get(VERTICES));
     }
     return inputs;
@@ -184,12 +188,14 @@ public record GraphFiles(
     return Scan.changeTimesOf(splits, store);
   }
 
-  private List<Split> split(FileInput input, long splitBytes) throws IOException {
+  private static List<Split> split(EdgeReader reader, FileInput input, long splitBytes)
+      throws IOException {
     return SavedGraph.refuseAmong(reader.split(input, splitBytes));
   }
 
   /** An empty input is a mistake, but a night may well have no changes or no removals. */
-  private List<Split> splitUnlessEmpty(FileInput input, long splitBytes) throws IOException {
+  private static List<Split> splitUnlessEmpty(EdgeReader reader, FileInput input, long splitBytes)
+      throws IOException {
     return SavedGraph.refuseAmong(reader.splitIfAny(input, splitBytes));
   }
 }

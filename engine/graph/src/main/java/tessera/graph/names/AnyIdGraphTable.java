@@ -357,7 +357,9 @@ public final class AnyIdGraphTable implements KernelInput {
               stages,
               READ_LIST,
               bytes ->
-                  list.isPresent() ? List.of(files.reader().split(list.get(), bytes)) : List.of(),
+                  list.isPresent()
+                      ? List.of(files.reader().ofLists().split(list.get(), bytes))
+                      : List.of(),
               LinkRules.Reading.NONE,
               new MergeBuckets.Command(location, true),
               saved,
