@@ -1,7 +1,7 @@
 package tessera.formats.records;
 
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -87,8 +87,8 @@ final class RowNumbers {
         || values(rows, 2).size() == 1) {
       return false;
     }
-    SortedSet<Long> second = values(rows, 1);
-    SortedSet<Long> third = values(rows, 2);
+    NavigableSet<Long> second = values(rows, 1);
+    NavigableSet<Long> third = values(rows, 2);
     boolean shareIds =
         2 * second.stream().filter(third::contains).count() > second.size()
             && values(rows, 1, 2).size() < values(rows, 0, 1).size() + loops(rows);
@@ -104,7 +104,7 @@ final class RowNumbers {
     return rows.stream().filter(row -> row[0] == row[1]).count();
   }
 
-  private static SortedSet<Long> values(List<long[]> rows, int... columns) {
+  private static NavigableSet<Long> values(List<long[]> rows, int... columns) {
     return rows.stream()
         .flatMap(row -> IntStream.of(columns).mapToObj(column -> row[column]))
         .collect(Collectors.toCollection(TreeSet::new));

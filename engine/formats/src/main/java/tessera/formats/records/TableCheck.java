@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -59,7 +59,7 @@ public final class TableCheck {
     if (column.matches("[0-9]+")) {
       return;
     }
-    SortedSet<String> lists = new TreeSet<>();
+    NavigableSet<String> lists = new TreeSet<>();
     Search search =
         new Search(
             reader,
