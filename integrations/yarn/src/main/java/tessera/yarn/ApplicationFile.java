@@ -6,6 +6,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Properties;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
@@ -47,13 +48,21 @@ record ApplicationFile(Path directory) {
     DurableFiles.sync(directory);
   }
 
-  /** Only a link refuses a name that is taken in one step, but not every file system has links. */
+  /**
+   * Only a link both claims a name and fills it in one step, but not every file system has links.
+   */
   private void publish(Path draft) throws IOException {
     try {
       Files.createLink(path(), draft);
     } catch (IOException | UnsupportedOperationException _) {
-      Files.move(draft, path());
+      publishWithoutLink(draft);
     }
+  }
+
+  /** A move alone would first look for the name, and then replace whatever has come since. */
+  void publishWithoutLink(Path draft) throws IOException {
+    Files.createFile(path());
+    Files.move(draft, path(), StandardCopyOption.ATOMIC_MOVE);
   }
 
   Contents read() throws IOException {

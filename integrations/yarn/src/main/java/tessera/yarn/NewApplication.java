@@ -35,8 +35,11 @@ final class NewApplication {
   /** The site's own limit applies too, and is 2 by default. */
   private static final int MASTER_ATTEMPTS = 100;
 
-  /** Only failures this close together count towards the limit, which ends the application. */
-  private static final long MASTER_FAILURE_WINDOW_MILLIS = 10_000;
+  /**
+   * Only failures this close together count towards the limit. No two are, since reaching it would
+   * end the application and delete its data.
+   */
+  private static final long MASTER_FAILURE_WINDOW_MILLIS = 1;
 
   private static final int DASHBOARD_PORT_OFFSET = 10;
   private static final int COPIES = 3;

@@ -12,8 +12,11 @@ import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.yarn.api.records.ApplicationAttemptId;
 import org.apache.hadoop.yarn.api.records.ApplicationId;
 import org.apache.hadoop.yarn.api.records.ApplicationReport;
+import org.apache.hadoop.yarn.api.records.ApplicationTimeout;
+import org.apache.hadoop.yarn.api.records.ApplicationTimeoutType;
 import org.apache.hadoop.yarn.api.records.YarnApplicationState;
 import org.apache.hadoop.yarn.client.api.YarnClient;
 import org.apache.hadoop.yarn.conf.YarnConfiguration;
@@ -51,6 +54,7 @@ public final class YarnCluster implements AutoCloseable {
   private final Consumer<String> progress;
   private final HadoopSite site;
   private final YarnClient yarn;
+  private boolean hasAnswered;
 
   /** Logs in with the keytab if there is one, and otherwise as Hadoop's own commands would. */
   public YarnCluster(Path directory, ClusterOptions options, Consumer<String> progress)
@@ -91,7 +95,10 @@ public final class YarnCluster implements AutoCloseable {
     return file.exists();
   }
 
-  /** Returns once every node has joined. If that fails, nothing is left behind. */
+  /**
+   * Returns once every node has joined. If that fails, the cluster is removed unless it may have
+   * saved something.
+   */
   public Status start(Duration validity, Duration timeout) throws IOException {
     requireNoCluster();
     try {
@@ -202,7 +209,7 @@ public final class YarnCluster implements AutoCloseable {
     }
   }
 
-  private void requireNothingSaved() throws IOException {
+  private List<String> savedData() throws IOException {
     List<String> saved = new ArrayList<>();
     try (ProtocolClient client = ProtocolClient.connect(directory).withTimeout(ANSWER_TIMEOUT)) {
       // Jobs first: one that ends between the two questions has published its table by the second.
@@ -213,6 +220,14 @@ public final class YarnCluster implements AutoCloseable {
       }
       client.publishedTables().forEach(table -> saved.add("the published table " + table.name()));
       client.kept().forEach(graph -> saved.add("the kept graph " + graph.name()));
+    }
+    return saved;
+  }
+
+  private void requireNothingSaved() throws IOException {
+    List<String> saved;
+    try {
+      saved = savedData();
     } catch (RequestException e) {
       throw new IOException(
           "cannot ask the cluster what it has saved (%s); give --discard to stop it regardless"
@@ -229,6 +244,7 @@ public final class YarnCluster implements AutoCloseable {
   private Status awaitNodes(Application application, Duration timeout) throws IOException {
     ClusterSpec spec = application.staging().spec();
     int earlierExits = application.staging().state().exitCount();
+    int earlierMasters = mastersOf(requireRunning(application));
     int tolerated = FAILURES_AT_START + spec.workers() / 10;
     long start = System.nanoTime();
     String said = "";
@@ -239,9 +255,11 @@ public final class YarnCluster implements AutoCloseable {
         MasterState state = application.staging().state();
         Optional<Status> status =
             state.assignments().isEmpty() ? Optional.empty() : client.tryStatus();
+        hasAnswered |= status.isPresent();
         int joined = status.map(now -> now.controllers().size() + now.workers().size()).orElse(0);
         int wanted = spec.controllerHosts().size() + spec.workers();
         if (joined >= wanted) {
+          sayWhenItExpires(report);
           return status.orElseThrow();
         }
         String stage =
@@ -252,6 +270,10 @@ public final class YarnCluster implements AutoCloseable {
         if (state.exitCount() - earlierExits > tolerated) {
           throw new IOException(
               "containers keep failing. The last: " + state.recentExits().getLast());
+        }
+        if (mastersOf(report) - earlierMasters > FAILURES_AT_START) {
+          throw new IOException(
+              "the application master keeps failing. The last: " + lastMastersEnd(report));
         }
         if (isOver(timeout, start)) {
           throw new IOException(
@@ -266,6 +288,28 @@ public final class YarnCluster implements AutoCloseable {
         LockSupport.parkNanos(POLL.toNanos());
       }
     }
+  }
+
+  private static int mastersOf(ApplicationReport report) {
+    ApplicationAttemptId current = report.getCurrentApplicationAttemptId();
+    return current == null ? 0 : current.getAttemptId();
+  }
+
+  private String lastMastersEnd(ApplicationReport report) throws IOException {
+    var last = ApplicationAttemptId.newInstance(report.getApplicationId(), mastersOf(report) - 1);
+    try {
+      return yarn.getApplicationAttemptReport(last).getDiagnostics();
+    } catch (YarnException e) {
+      throw failure(e);
+    }
+  }
+
+  private void sayWhenItExpires(ApplicationReport report) {
+    Optional.ofNullable(report.getApplicationTimeouts().get(ApplicationTimeoutType.LIFETIME))
+        .filter(lifetime -> lifetime.getRemainingTime() >= 0)
+        .map(ApplicationTimeout::getExpiryTime)
+        .map("This queue ends the application at %s, and deletes all that it has saved."::formatted)
+        .ifPresent(progress);
   }
 
   private static boolean isOver(Duration limit, long startNanos) {
@@ -298,10 +342,27 @@ public final class YarnCluster implements AutoCloseable {
 
   private void abandon(Application application, Exception cause) {
     try {
-      remove(application);
+      if (mayHoldData(application)) {
+        progress.accept(
+            "The cluster may have saved data by now, and is left running; \"tessera yarn down\" ends it.");
+      } else {
+        remove(application);
+      }
     } catch (IOException e) {
       cause.addSuppressed(e);
       progress.accept("Could not clean up; try again with \"tessera yarn down\".");
+    }
+  }
+
+  /** A cluster takes jobs as soon as it has a leader, long before its last worker joins. */
+  private boolean mayHoldData(Application application) throws IOException {
+    if (hasEnded(describe(application)) || !(hasAnswered || answers())) {
+      return false;
+    }
+    try {
+      return !savedData().isEmpty();
+    } catch (RequestException _) {
+      return true;
     }
   }
 

@@ -32,6 +32,7 @@ final class SecureHadoop implements AutoCloseable {
 
   void start() throws Exception {
     startKdc();
+    Files.writeString(home.resolve("excluded"), "");
     var resourceManager = background(() -> serve("resourcemanager", "rm"));
     var nodeManager = background(() -> serve("nodemanager", "nm", address("rm", 0)));
     var dataNode = background(() -> serve("datanode", "dn", "site"));
@@ -70,6 +71,12 @@ final class SecureHadoop implements AutoCloseable {
   /** Runs Hadoop's own shell. */
   String shell(String... words) {
     return administer("fs.FsShell", words);
+  }
+
+  /** Begins to decommission a machine, with an hour's warning. */
+  void decommission(String host) throws IOException {
+    Files.writeString(home.resolve("excluded"), host);
+    administer("yarn.client.cli.RMAdminCLI", "-refreshNodes", "-g", "3600", "-server");
   }
 
   /** Kills the first NameNode, and has the second take over. */
@@ -141,7 +148,7 @@ final class SecureHadoop implements AutoCloseable {
             "--enable-native-access=ALL-UNNAMED",
             "-Djava.security.krb5.conf=" + home.resolve("krb5.conf"),
             "-cp",
-            home.resolve("nn0/conf") + ":" + JARS + "/*",
+            home.resolve(tool.startsWith("yarn") ? "rm/conf" : "nn0/conf") + ":" + JARS + "/*",
             "org.apache.hadoop." + tool);
     command.command().addAll(List.of(words));
     command.environment().put("KRB5PRINCIPAL", SERVICE);
@@ -170,6 +177,7 @@ final class SecureHadoop implements AutoCloseable {
             "ignore.secure.ports.for.testing=true",
             "yarn.resourcemanager.connect.retry-interval.ms=200",
             "yarn.resourcemanager.nodemanagers.heartbeat-interval-ms=100",
+            "yarn.resourcemanager.nodes.exclude-path=" + home.resolve("excluded"),
             "yarn.nodemanager.resource.memory-mb=16384",
             // So that the NodeManager measures containers, and kills those that are too large.
             "yarn.nodemanager.resource.memory.enforced=false",

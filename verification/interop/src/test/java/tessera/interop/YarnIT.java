@@ -136,8 +136,22 @@ class YarnIT {
     assertThat(Machine.run(top)).isEqualTo(rows);
   }
 
+  /** The site allows two attempts, as Hadoop does by default. */
   @Test
   @Order(5)
+  void clusterOutlastsMastersThatFailOneAfterAnother() throws Exception {
+    List<Long> before = pids(client.status());
+    for (int failure = 0; failure < 3; failure++) {
+      ProcessHandle master = master().findFirst().orElseThrow();
+      master.destroyForcibly();
+      await().until(() -> master().anyMatch(next -> next.pid() != master.pid()));
+    }
+
+    assertThat(pids(client.status())).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
+  @Order(6)
   void downRefusesToDeleteATableOrAGraphAndOtherwiseLeavesNothing() throws Exception {
     assertThat(failure(tessera("yarn down %s", cluster))).contains("the published table ranks");
     // To another Hadoop cluster's ResourceManager, the application is as unknown as this one.
@@ -158,7 +172,7 @@ class YarnIT {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void clusterRunsFromAKeytabAlone() throws Exception {
     ProcessBuilder up =
         up(
@@ -168,6 +182,46 @@ class YarnIT {
     Machine.run(up);
     Machine.run(pageRank(LINKS, scratch.resolve("with-keytab")));
     assertThat(sortedLines(scratch.resolve("with-keytab"))).isEqualTo(ranks);
+  }
+
+  /** The machine has room for one of the two workers. */
+  @Test
+  @Order(8)
+  void upThatFailsLeavesAClusterThatHasSavedSomething() throws Exception {
+    Machine.run(tessera("yarn down %s", cluster));
+    Process up =
+        up("--workers 2 --memory 8g --controllers 1")
+            .redirectOutput(scratch.resolve("console").toFile())
+            .start();
+    await().until(() -> Files.readString(scratch.resolve("console")).contains("Joined: 2"));
+    Machine.run(
+        tessera("run import --input generated:rmat?links=1K --keep web --cluster %s", cluster));
+
+    // Sooner than its timeout, and with the same consequences.
+    await()
+        .until(
+            () -> {
+              master().forEach(ProcessHandle::destroyForcibly);
+              return !up.isAlive();
+            });
+
+    assertThat(up.exitValue()).isNotZero();
+    assertThat(scratch.resolve("console")).content().contains("keeps failing", "left running");
+    try (ProtocolClient latest = ProtocolClient.connect(cluster)) {
+      assertThat(latest.kept()).hasSize(1);
+    }
+  }
+
+  @Test
+  @Order(9)
+  void workerIsGivenBackWhenItsMachineIsToBeDecommissioned() throws Exception {
+    Machine.run(tessera("graph drop web --cluster %s", cluster));
+    await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("RUNNING"));
+    try (ProtocolClient latest = ProtocolClient.connect(cluster)) {
+      hadoop.decommission(latest.status().workers().getFirst().member().host());
+      await().until(() -> latest.status().workers().isEmpty());
+    }
+    await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("given back"));
   }
 
   private static Stream<ProcessHandle> master() throws IOException {
