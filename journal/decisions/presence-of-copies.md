@@ -20,4 +20,4 @@ These were decided by argument.
 
 `cut-off-worker-then-two-lost-disks-lose-updates` is still open. After 10 s of silence the other two acknowledge updates on two disks, and losing both loses those.
 The leader cannot tell that worker from a machine that is dead for good. So any rule either acknowledges on two disks after some time, or lets one dead machine of three stop the job until somebody acts. A longer wait only moves the case's clock.
-No other rule was tried in code. A fourth worker or a `--store` avoids the loss.
+[The rule that waits was tried](one-dead-machine-of-three.md). A fourth worker or a `--store` avoids the loss.

@@ -6,8 +6,8 @@ Date: 2027-01-06. Status: fixed.
 
 **Cause.** A controller was ready as soon as its port was open, and a disruption budget ignores `minReadySeconds`. At a new address it took up to 24 s to vote.
 
-**Fix.** The readiness probe begins after 90 s. That is a margin, and no proof that the controller votes: one that takes longer still counts as ready.
+**Fix.** The readiness probe asks `/health/ready`, which answers 200 only while that controller votes. The first fix only delayed the probe by 90 s, so one that took longer still counted as ready.
 
-**Test.** `KubernetesManifestTest.controllerIsNotReadyBeforeItHasHadTimeToVote`. No real Kubernetes was run.
+**Tests.** `ReadinessIT`, and `KubernetesManifestTest.controllerIsReadyOnlyWhileItVotes`. Neither was run without the fix, and no real Kubernetes was run.
 
-**Cost.** Each controller is ready 90 s later, so rolling updates and drains take longer. It serves meanwhile. **Affected:** no results or stored data.
+**Cost.** While the cluster has no majority, no controller is ready, and a drain evicts none. **Affected:** no results or stored data.

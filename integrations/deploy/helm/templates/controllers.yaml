@@ -68,11 +68,11 @@ spec:
             httpGet: { path: /health/live, port: dashboard }
             timeoutSeconds: 10
             failureThreshold: 18
+          # The disruption budget must count only those that vote.
           readinessProbe:
-            tcpSocket: { port: 7400 }
-            # The disruption budget counts a ready pod at once, but one at a new address
-            # cannot vote until the others have looked its name up again.
-            initialDelaySeconds: 90
+            httpGet: { path: /health/ready, port: dashboard }
+            timeoutSeconds: 10
+            periodSeconds: 2
           resources:
             requests: { cpu: {{ quote $own.cpu }}, memory: "{{ int $own.memoryMi }}Mi" }
             limits: { memory: "{{ int $own.memoryMi }}Mi" }

@@ -4,6 +4,8 @@ metadata:
   name: tessera-dashboard
   labels: { app: tessera-dashboard }
 spec:
+  # Without a leader none is ready, and the dashboard says why.
+  publishNotReadyAddresses: true
   selector: { app: tessera-controller }
   ports:
     - { name: dashboard, port: 7480 }

@@ -15,9 +15,9 @@ class KubernetesManifestTest {
   }
 
   @Test
-  void controllerIsNotReadyBeforeItHasHadTimeToVote() {
+  void controllerIsReadyOnlyWhileItVotes() {
     assertThat(Path.of("../integrations/deploy/helm/templates/controllers.yaml"))
         .content()
-        .contains("initialDelaySeconds: 90");
+        .containsPattern("readinessProbe:\\s+httpGet: \\{ path: /health/ready, port: dashboard }");
   }
 }

@@ -54,12 +54,13 @@ public final class ControllerCommand implements Action {
     node.whenOrphaned(() -> ThrowawayCluster.clearAfterOwner(cluster));
     Dashboard dashboard =
         node.tied ? Dashboard.onLoopback(0) : Dashboard.bind(cluster, id, dashboardAddress);
-    NodeProcess process =
+    ControllerProcess.Started started =
         new ControllerProcess(cluster, node.state, id, listen, dashboard.url(), node.tied).start();
+    NodeProcess process = started.process();
     ProtocolClient client =
         ProtocolClient.within(cluster, process.scheduler(), process.network(), () -> {});
     process.network().acceptHttp(new HttpApi(client, cluster.credentials()));
-    dashboard.open(client, cluster.id());
+    dashboard.open(client, cluster.id(), started.member()::isVoting);
     process.awaitEnd();
   }
 }

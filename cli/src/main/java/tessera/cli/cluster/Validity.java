@@ -13,7 +13,7 @@ public final class Validity {
       paramLabel = "TIME",
       converter = Converter.class,
       description =
-          "How long until the credentials expire, such as 90d, 12h, 5m or 30s. Default: 365d.")
+          "How long until the credentials expire, such as 90d, 12h, 5m or 30s. Default: 365d, or 7300d on YARN.")
   public Duration duration = Authority.DEFAULT_VALIDITY;
 
   static final class Converter implements ITypeConverter<Duration> {

@@ -24,4 +24,7 @@ interface ClusterSource {
 
   /** Returns if some controller leads. */
   void probe();
+
+  /** Whether this controller counts towards a majority. It asks no leader. */
+  boolean isVoting();
 }

@@ -7,6 +7,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tessera.cli.command.Token;
 import tessera.cli.http.HttpConnection;
@@ -78,9 +79,9 @@ public record Dashboard(ServerSocketChannel port, String host, Optional<Token> t
   }
 
   /** Begins to answer, on daemon threads. */
-  public void open(ProtocolClient client, String clusterId) {
+  public void open(ProtocolClient client, String clusterId, BooleanSupplier voting) {
     ProtocolClient leader = client.withTimeout(LeaderSource.PATIENCE);
-    serve(new LeaderSource(client, clusterId), token.map(own -> () -> own.current(leader)));
+    serve(new LeaderSource(client, clusterId, voting), token.map(own -> () -> own.current(leader)));
   }
 
   /** Returns the listener's thread, whose shutdown closes the port. */

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.cli.operate.Logs;
 import tessera.client.Client;
@@ -24,10 +25,12 @@ final class LeaderSource implements ClusterSource {
 
   private final ProtocolClient client;
   private final String id;
+  private final BooleanSupplier voting;
   private @Nullable CompletableFuture<Status> latest;
   private long askedNanos;
 
-  LeaderSource(ProtocolClient client, String id) {
+  LeaderSource(ProtocolClient client, String id, BooleanSupplier voting) {
+    this.voting = voting;
     this.id = id;
     this.client = client.withTimeout(PATIENCE);
   }
@@ -67,6 +70,11 @@ final class LeaderSource implements ClusterSource {
   @Override
   public void probe() {
     client.jobs();
+  }
+
+  @Override
+  public boolean isVoting() {
+    return voting.getAsBoolean();
   }
 
   private synchronized CompletableFuture<Status> fresh() {

@@ -45,6 +45,10 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
       if (uri.path().equals("/health")) {
         source.probe();
         return HttpReply.text(200, "ok");
+      } else if (uri.path().equals("/health/ready")) {
+        return source.isVoting()
+            ? HttpReply.text(200, "ok")
+            : HttpReply.text(503, "This controller does not vote.");
       } else if (uri.path().equals("/health/live")) {
         return HttpReply.text(200, "ok");
       }

@@ -24,6 +24,9 @@ import tessera.yarn.YarnCluster;
     },
     footer = {"%nExample:", "  tessera yarn up prod --workers 20 --memory 16g --cores 4"})
 final class YarnUpCommand implements Action {
+  /** The containers' credentials cannot be replaced, and the cluster's data would end with them. */
+  private static final Duration USUAL_VALIDITY = Duration.ofDays(7300);
+
   @Parameters(paramLabel = "DIR", description = "For the cluster's addresses and credentials.")
   Path directory;
 
@@ -36,6 +39,10 @@ final class YarnUpCommand implements Action {
       paramLabel = "SECONDS",
       description = "How long to wait for all nodes to join. Default: 600.")
   Duration timeout = Duration.ofMinutes(10);
+
+  YarnUpCommand() {
+    validity.duration = USUAL_VALIDITY;
+  }
 
   @Override
   public void perform() throws IOException {

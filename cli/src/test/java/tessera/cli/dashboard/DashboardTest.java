@@ -172,6 +172,11 @@ class DashboardTest {
 
           @Override
           public void probe() {}
+
+          @Override
+          public boolean isVoting() {
+            return true;
+          }
         };
     serve(source, Optional.empty());
     for (int i = 0; i < Routes.MAX_OPEN_REQUESTS / 2; i++) {

@@ -147,6 +147,11 @@ final class ThousandWorkers implements ClusterSource {
   @Override
   public void probe() {}
 
+  @Override
+  public boolean isVoting() {
+    return true;
+  }
+
   private void add(String kind, double seconds, Field... fields) {
     at += seconds;
     Stream<Field> times = Stream.of(Field.of("seconds", seconds), Field.of("at", at));

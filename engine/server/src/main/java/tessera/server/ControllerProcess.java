@@ -45,8 +45,11 @@ public record ControllerProcess(
     boolean oneJob) {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
 
+  /** A controller that runs, and its member of the ensemble. */
+  public record Started(NodeProcess process, QuorumParticipant member) {}
+
   /** Returns once the controller listens. It leads or stands by as ZooKeeper then decides. */
-  public NodeProcess start() throws IOException {
+  public Started start() throws IOException {
     Warmup.begin();
     Address address = cluster.portsOf(id).rpc();
     String usualHost = address.loopback() ? address.host() : Address.EVERY_INTERFACE;
@@ -91,7 +94,7 @@ public record ControllerProcess(
     scheduler.post(() -> candidate.start(node.get(), scheduler));
     new Leadership(ensemble, scheduler, candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.network().address());
-    return process;
+    return new Started(process, ensemble);
   }
 
   /** The node, which is made on the event loop before anything else runs there. */

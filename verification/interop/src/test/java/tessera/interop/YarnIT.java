@@ -1,12 +1,14 @@
 package tessera.interop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.time.ZoneOffset.UTC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Year;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -56,6 +58,16 @@ class YarnIT {
       client.close();
     }
     hadoop.close();
+  }
+
+  @Test
+  @Order(0)
+  void credentialsThatCannotBeReplacedLastForDecades() {
+    assertThat(Machine.run(tessera("cluster credentials %s", cluster)).lines())
+        .filteredOn(line -> line.contains("yarn"))
+        .singleElement()
+        .asString()
+        .containsAnyOf(Year.now(UTC).plusYears(19) + "-", Year.now(UTC).plusYears(20) + "-");
   }
 
   @Test
