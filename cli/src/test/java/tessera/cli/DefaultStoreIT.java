@@ -33,12 +33,17 @@ class DefaultStoreIT {
       assertThat(cluster.start(done, "--attach", "--store=own").exitsWith(1).err())
           .contains("without --store");
 
+      Command.start(work, "cluster", "grant", "cluster", "--role=submit", "--output=granted")
+          .succeeds();
       Command.start(work, "cluster", "up", "cluster", "--store=usual").succeeds();
 
       client.submit(
           new JobSpec("open", 1, "counters", new byte[0], List.of(), "/", 1, 1, "", 0, 0));
       assertThat(client.specification("open").store()).endsWith("/usual");
       client.cancel("open");
+
+      Command.start(work, "run", "counters", "--detach", "--cluster=granted").succeeds();
+      assertThat(client.specification("counters").store()).endsWith("/usual");
 
       cluster.start(night, "--attach").exitsWith(2);
       assertThat(client.specification("night").store()).endsWith("/usual");

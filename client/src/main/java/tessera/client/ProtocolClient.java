@@ -300,7 +300,11 @@ public final class ProtocolClient extends Client {
 
   /** The {@code --store} of jobs that name none, or empty. It may change while a client is open. */
   public String defaultStore() {
-    return cluster.rereadStore().orElse(cluster.store());
+    String own = cluster.rereadStore().orElse(cluster.store());
+    // This directory may have been granted before the cluster had a store.
+    return own.isEmpty()
+        ? ((Reply.DefaultStore) ask(new Request.ReadDefaultStore())).location()
+        : own;
   }
 
   /** See {@link JobRequest#attach} and {@link JobRequest#rerun}. Returns the job to follow. */

@@ -52,6 +52,9 @@ public sealed interface Reply {
       boolean failedBeforeCommit)
       implements Reply {}
 
+  /** The location is empty if the cluster has none. */
+  record DefaultStore(String location) implements Reply {}
+
   /** What was submitted. */
   record Specified(JobSpec spec, boolean hasRelativePaths, boolean serves) implements Reply {}
 

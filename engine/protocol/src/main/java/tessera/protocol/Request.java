@@ -128,6 +128,11 @@ public sealed interface Request {
    */
   record Identify(String job, boolean toControl) implements Request {}
 
+  /**
+   * Asks for the {@code --store} of jobs that name none. Answered by {@link Reply.DefaultStore}.
+   */
+  record ReadDefaultStore() implements Request {}
+
   /** Answered by {@link Reply.Specified}. */
   record Specify(String job) implements Request {}
 

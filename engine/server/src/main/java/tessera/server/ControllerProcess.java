@@ -82,7 +82,8 @@ public record ControllerProcess(
             ProcessHandle.current().pid(),
             state.path.toString(),
             dashboard,
-            cluster.controllers());
+            cluster.controllers(),
+            DefaultStore.follow(cluster));
 
     Scheduler scheduler = process.scheduler();
     JarDirectory jars = new JarDirectory(environment.files(), settings.stateDirectory());

@@ -243,7 +243,8 @@ public final class Cluster {
           });
     } else {
       long incarnation = ++controllersStarted << 32;
-      var settings = new ControllerSettings(machine.name(), incarnation, 1, STATE, "", addresses());
+      var settings =
+          new ControllerSettings(machine.name(), incarnation, 1, STATE, "", addresses(), () -> "");
       process.post(
           () -> {
             var node =

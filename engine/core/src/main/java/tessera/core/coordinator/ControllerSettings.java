@@ -1,6 +1,7 @@
 package tessera.core.coordinator;
 
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * A controller's identity and configuration.
@@ -8,6 +9,8 @@ import java.util.List;
  * @param incarnation a random number for this process
  * @param dashboard its dashboard's URL, or empty
  * @param controllers every controller's address, its own included
+ * @param defaultStore gives the {@code --store} of jobs that name none, or nothing, without
+ *     blocking
  */
 public record ControllerSettings(
     String name,
@@ -15,4 +18,5 @@ public record ControllerSettings(
     long pid,
     String stateDirectory,
     String dashboard,
-    List<String> controllers) {}
+    List<String> controllers,
+    Supplier<String> defaultStore) {}

@@ -345,6 +345,8 @@ final class Leader {
       case Request.CheckResult check ->
           jobRequests.withJob(
               check.job(), client, job -> client.accept(resultChecks.answer(check, job)));
+      case Request.ReadDefaultStore _ ->
+          client.accept(new Reply.DefaultStore(node.settings.defaultStore().get()));
       case Request.Watch watch -> jobRequests.watch(watch, client);
       case Request.Cancel cancel -> jobRequests.cancel(cancel, client);
       case Request.PutJar put -> jars.put(put.part(), client);

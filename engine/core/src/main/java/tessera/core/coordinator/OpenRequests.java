@@ -139,6 +139,7 @@ final class OpenRequests {
           Request.ListJobs _,
           Request.Revoke _,
           Request.ListRevoked _,
+          Request.ReadDefaultStore _,
           Request.ChangeToken _,
           Request.ReadTokenSalt _,
           Request.ListTables _,

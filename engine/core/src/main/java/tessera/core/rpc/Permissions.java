@@ -34,6 +34,7 @@ public final class Permissions {
       case Request.Specify(String job) -> job.isEmpty() ? Role.READ : Role.SUBMIT;
       case Request.Submit _, Request.Cancel _, Request.Resume _, Request.CheckResult _ ->
           Role.SUBMIT;
+      case Request.ReadDefaultStore _ -> Role.SUBMIT;
       case Request.PutJar _, Request.ReadJar _, Request.Profile _ -> Role.SUBMIT;
       case Request.Drain _, Request.GiveNotice _, Request.Revoke _, Request.ListRevoked _ ->
           Role.NODE;
