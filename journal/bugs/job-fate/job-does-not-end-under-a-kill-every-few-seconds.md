@@ -1,0 +1,31 @@
+# PageRank does not end under a kill every few seconds
+
+Date: 2027-01-09. Status: open. One cause is fixed.
+
+An independent check of 356f5e24 noted that no run under a kill every tenth of the job's length T is [on record](../../decisions/cost-of-a-loss.md) as having ended.
+
+**The rule that was wrong.** With `--store`, a load or recovery deleted the partitions' rows, and then had rounds wait until their files were written. That took a tenth of T, and the end of an epoch threw the unfinished files away. The job kept no spare copies after its load.
+
+**Its fix.** While losses are frequent, a job writes no such files, and keeps its rows and their spares as one without a store does. A recovery that a death cuts short now counts towards that judgement. Spares of what is already built no longer wait until the lost part has been made again.
+`StoredLoadTest.jobThatKeepsLosingWorkersNoLongerWaitsForFilesForItsStore` kills a worker whenever files are being written, and requires that this happens only twice. Without the fix it happened six times for text ids. The two smaller changes have no test of their own.
+
+**Cost.** If such a job then loses all its workers, it reads its input again.
+
+**What remains.** The job still does not end in reasonable time. These are single runs with a store, on four cores of a busy host whose speed varied, so they do not rank the variants.
+
+| Workers, links, time between kills | Code | Loaded at | Round reached, of 30 |
+|---|---|--:|--:|
+| 4, 150M, 2.9 s | Before the fix | Not by 5 T | 0 |
+| 8, 240M, 5 s | With the fix | 1.0 T | 13 at 4 T |
+| The same | Also: a recovery takes replacements in only once they are a third of the workers | 1.5 T | 23 at 4 T |
+| The same | That, and a load does so too | 1.3 T | 7 at 7 T |
+| The same | Instead: spares are renewed during each recovery | 1.5 T | 6 at 4 T |
+
+The first two rows differ in size, and each code was run only at its own. The last three variants were not kept.
+
+Survivors keep their tasks and drafts. But of the 5 s between two kills, a replacement's cold JVM holds all up for about 1 s while it joins, and a young one for 1.5 to 3 s while it lays a partition out. Rounds take two to four times as long beside JVMs that are starting.
+Renewing spares in each recovery ended all rereading, and took the rest of the processor time. So what is left needs cheaper starts and recoveries.
+
+**What shows it.** The row `kill-T/10` of `bench/churn`. It depends on the machine, so CI does not run it.
+
+**A file that cannot be split** was thought to stop a load in the same way. It is read again only if its own worker is lost: `LoadFaultsTest.fileThatCannotBeSplitIsReadOnceWhileOtherWorkersKeepDying`, which needed no fix.
