@@ -1,6 +1,6 @@
 # Row numbers without a header were read as sources, or as a dimension
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed where the lines can tell.
 
 **Found** by reading the parsers. `row,source,target` passed for `source,target,weight`, and `row,x,y` for a vector of three dimensions.
 
@@ -13,4 +13,4 @@ Vectors are refused from 20 lines on, or sooner if all the other numbers have fr
 **Test.** `AmbiguousTextTest`: `rowNumbersBeforeTwoIdsAreNotTakenForSources`, `rowNumbersOfAShortFileAreNotTakenForSources` and `rowNumbersAreNoDimensionOfVectors`, seen to fail without the fix.
 
 **Cost.** A graph with one link a page, in order, and integer weights that look like its ids, needs `--columns 0,1,2`. So do vectors whose first dimension counts up.
-No rule can tell all: `0 1 2` and `1 2 3` are both a weighted path and a numbered one, and are read as the first.
+No rule can tell all: `0 1 2` and `1 2 3` are both a weighted path and a numbered one, and are read as the first (`rowNumbersOfAShortPathAreNotTakenForSources`, which is expected to fail).

@@ -3,10 +3,13 @@ package tessera.jobs;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -135,6 +138,16 @@ class AmbiguousTextTest {
 
     assertThat(rank("links --weighted").byKey())
         .isEqualTo(rank("links --weighted --columns 0,1,2").byKey());
+  }
+
+  /** The same bytes are a weighted path, which the test above must read. */
+  @Test
+  @Tag("known-bug")
+  void rowNumbersOfAShortPathAreNotTakenForSources() {
+    tester.file("links", "0 1 2\n1 2 3");
+    Map<String, String> ranks = rank("links").byKey();
+
+    assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("1", "2", "3"));
   }
 
   @Test
