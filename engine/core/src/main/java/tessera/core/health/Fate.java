@@ -295,7 +295,7 @@ public final class Fate {
                 each ->
                     each.end() instanceof Faults faults
                         && faults.first() instanceof Fault.OfHolder);
-    return refusedResult && !patience.isEndless()
+    return (refusedResult && !patience.isEndless())
         ? outageTicks() < Patience.RESULT_TICKS
         : isPatient();
   }

@@ -42,11 +42,8 @@ final class OtherCommits {
     for (long claim : claims) {
       read(new OutputDirectory(files, output.location(), claim));
     }
-    // A commit that has ended meanwhile has left its marker instead.
-    OldFiles now = OldFiles.of(output, /* overwrite= */ true);
     for (FileStore.Entry file : found) {
       if (old.isUnexplained(file)
-          && now.isUnexplained(file)
           && !wasMoved(file)
           && files.describe(file.location()).isPresent()) {
         throw output.isClaimed() ? OldFiles.appeared(file) : output.revoked();
@@ -94,6 +91,9 @@ final class OtherCommits {
         return true;
       }
     }
-    return false;
+    // A commit that has ended meanwhile has left its marker instead.
+    return OutputFiles.markerOf(files, output.location())
+        .filter(marker -> marker.files().contains(file.name()))
+        .isPresent();
   }
 }
