@@ -26,6 +26,8 @@ The first two rows differ in size, and each code was run only at its own. The la
 Survivors keep their tasks and drafts. But of the 5 s between two kills, a replacement's cold JVM holds all up for about 1 s while it joins, and a young one for 1.5 to 3 s while it lays a partition out. Rounds take two to four times as long beside JVMs that are starting.
 Renewing spares in each recovery ended all rereading, and took the rest of the processor time. So what is left needs cheaper starts and recoveries.
 
+With the fix, the eight workers ended with bit-identical output under a kill every T/4 (in 2.01 T), and under a notice every T/4 (2.73 T). Five of those ten notices ended in a recovery: the workers were killed after 5 s of a grace of 25, and a move may prepare for 10 s before it saves.
+
 **What shows it.** The row `kill-T/10` of `bench/churn`. It depends on the machine, so CI does not run it.
 
 **A file that cannot be split** was thought to stop a load in the same way. It is read again only if its own worker is lost: `LoadFaultsTest.fileThatCannotBeSplitIsReadOnceWhileOtherWorkersKeepDying`, which needed no fix.
