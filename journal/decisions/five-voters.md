@@ -29,7 +29,7 @@ The wait is gone, so a member of five also rejoins 6 s sooner while another is d
 
 | Spin, with two epochs and one write | States | Result |
 |---|--:|---|
-| One crash, answers collected one by one | 79.0M | Holds. This ran before the last edits of the model, which added the next row |
+| One crash, answers collected one by one | 79.0M | Holds. It was run again after the last edits of the model |
 | Two crashes, answers collected at one instant and used at any later time | 12.2M | Holds |
 | Two crashes, one by one | Over 35M | Abandoned. One crash multiplies 96,000 states by 800 |
 | Five planted bugs and two goals | 2.4M at most | Each is found |

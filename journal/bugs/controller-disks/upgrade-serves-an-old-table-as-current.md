@@ -12,6 +12,6 @@ One of three controllers was down while a table was replaced. The other two lost
 **What is left.** 0.2.0 kept no inode, so a backup of its files that is put back with new times of modification (`cp -r`) passes for the original. Its records forget a worker after 10 s of absence, not a minute.
 A single controller does not wait. It did at first, and `SavedStateIT` showed that a moved cluster then could not go on from its `--store`.
 
-**Tests.** `ControllerDisksTest.olderRecordsOfFormat9AreNotServedWhileARecordedWorkerIsLate` and `DiskIdTest`. The case showed the bug, and now holds.
+**Tests.** `ControllerDisksTest.olderRecordsOfFormat9AreNotServedWhileARecordedWorkerIsLate` and `DiskIdTest`. The first was seen to fail with the wait switched off. The case showed the bug, and now holds.
 
 **Cost.** If the controllers' directories are moved at the upgrade, and a worker does not come back, it must be drained.

@@ -12,6 +12,6 @@ Credentials last 20 years there unless `--valid-for` is given; they open only th
 
 **What is left.** A queue's limit on lifetime, `yarn application -kill` and a ResourceManager without recovery still delete the data. YARN gives an application no local directory that outlasts it, so only a backup does.
 
-**Tests.** In `YarnIT`, `clusterOutlastsMastersThatFailOneAfterAnother` and `upThatFailsLeavesAClusterThatHasSavedSomething`.
+**Tests.** In `YarnIT`, `clusterOutlastsMastersThatFailOneAfterAnother` and `upThatFailsLeavesAClusterThatHasSavedSomething`, and `credentialsThatCannotBeReplacedLastForDecades`. None was run without the fix, and nothing tests the notice of a queue's limit.
 
 **Cost.** A master that can never start is tried until `yarn down`. A leaked copy of the containers' credentials is good for as long as the cluster runs.
