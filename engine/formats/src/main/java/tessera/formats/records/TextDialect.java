@@ -44,7 +44,11 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   private static final Pattern DECIMAL_COMMA =
       Pattern.compile(
           "[^;]+;[^;]+;-?[0-9]+,[0-9]+|([^;,]*+;){2,}+-?[0-9]+,[0-9]+(;(-?[0-9]+,[0-9]+|[^;,]*+))*+");
-  private static final Pattern TAB_BEFORE_COMMA = Pattern.compile("(\"[^\"]*+\"|[^\",\t]++)\t[^,]");
+
+  /** One tab may be part of a field of CSV, unless it follows a quote or comes before a URL. */
+  private static final Pattern TAB_BEFORE_COMMA =
+      Pattern.compile("\"[^\"]*+\"\t[^,]|[^\",\t]++\t(\"|\\w++://|[^,\t]*+\t)");
+
   private static final Pattern TIME =
       Pattern.compile(
           "\\d\\d?[-/.]\\d\\d?[-/.]\\d{1,4} \\d\\d?:\\d\\d[:.\\d]*( ([-+]\\d\\d:?[034][05]|UTC|GMT|[AP]M)\\b)?");
