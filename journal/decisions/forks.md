@@ -22,7 +22,7 @@ While the original is stopped, nothing tells a copy from a move.
 A leader none of whose voting disks is among the recorded ones begins a fork, with a random id, in its first write. A fork deletes only files with its id, and removes a directory only if no other fork has a checkpoint there.
 It reads the files that it inherited, but builds on none: its first checkpoint writes all again, and copies in a store are made again from the workers. Release 0.2.0 does not take the new names for checkpoints.
 
-Earlier releases recorded no disks. Their state counts as copied if its stamp was last changed after ZooKeeper's last transaction. Taking every upgrade for a fork would be simpler, but would leave every cluster's files behind once.
+Earlier releases recorded no disks. Their state counts as copied if its stamp or its log was last changed after ZooKeeper's last transaction. The stamp alone was tried first, and an independent check beat that with two passes of rsync. Taking every upgrade for a fork would be simpler, but would leave every cluster's files behind once.
 A `chown` just before the upgrade looks like a copy too, which costs only room.
 
 ## What is left

@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **The cause.** While its bin existed, a commit knew the old files only by their names.
 
-**The fix.** It records their versions when it is prepared, and is given up if one has been written since. If the whole directory was copied, only lengths are compared, and if the job took over a claim, only the marker. A job that is resumed with staged parts now makes the check that other resumed jobs make; only the case `resumed-job-with-parts-replaces-a-later-output` shows that.
+**The fix.** It records their versions when it is prepared, and is given up if one has been written since. If the whole directory was copied, only lengths are compared, and if the job took over a claim, only the marker. An independent check found that the first fix missed a first output beside an earlier claim, so new names count there too. A job that is resumed with staged parts now makes the check that other resumed jobs make; only the case `resumed-job-with-parts-replaces-a-later-output` shows that.
 
 **The test.** `OutputDirectoryTest.commitThatMovedNothingIsGivenUpForAnOutputThatWasCopiedThereSince`, seen to fail without the fix.
 

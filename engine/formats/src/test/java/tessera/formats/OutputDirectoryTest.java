@@ -175,6 +175,18 @@ class OutputDirectoryTest {
   }
 
   @Test
+  void commitBesideAnEarlierClaimIsGivenUpForAFirstOutputThatWasCopiedThereSince()
+      throws IOException {
+    claim(true);
+    OutputDirectory output = claim(true);
+    Publication failed = prepare(output, "part-00000");
+    put("part-00000", "_SUCCESS");
+
+    assertThatThrownBy(() -> output.publish(failed)).hasMessageContaining("was changed");
+    assertThat(directory.resolve("part-00000")).isEmptyFile();
+  }
+
+  @Test
   void outputWhoseMarkerAnUnfinishedCommitHasRemovedIsReplaced() throws IOException {
     OutputDirectory first = claim(true);
     OutputDirectory second = claim(true);

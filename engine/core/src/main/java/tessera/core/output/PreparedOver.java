@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import tessera.core.spi.FileStore;
@@ -20,8 +21,13 @@ record PreparedOver(OutputDirectory output, Publication publication) {
     return output.staging() + "/_over-" + publication.epoch();
   }
 
+  /** Otherwise a file with a new name stops the commit anyway, until it is moved. */
+  private boolean replacesLaterFiles() {
+    return publication.overwrite() && Claims.followsOthers(output.claim());
+  }
+
   void record(List<FileStore.Entry> old) throws IOException {
-    if (!old.isEmpty()) {
+    if (!old.isEmpty() || replacesLaterFiles()) {
       String lines =
           old.stream()
               .map(each -> each.name() + "/" + each.bytes() + "/" + each.version() + "\n")
@@ -38,12 +44,13 @@ record PreparedOver(OutputDirectory output, Publication publication) {
   boolean isReplaced(boolean byVersion) throws IOException {
     FileStore files = output.files();
     Map<String, String> recorded = new HashMap<>();
-    OutputFiles.read(files, file())
+    Optional<String> lines = OutputFiles.read(files, file());
+    lines
         .orElse("")
         .lines()
         .map(line -> line.split("/", 2))
         .forEach(fields -> recorded.put(fields[0], fields[fields.length - 1]));
-    if (recorded.isEmpty()) {
+    if (lines.isEmpty()) {
       return false;
     }
     List<FileStore.Entry> other =
@@ -51,10 +58,12 @@ record PreparedOver(OutputDirectory output, Publication publication) {
             .filter(
                 each -> {
                   String was = recorded.get(each.name());
-                  return was != null
-                      && !(byVersion
-                          ? was.equals(each.bytes() + "/" + each.version())
-                          : was.startsWith(each.bytes() + "/"));
+                  if (was == null) {
+                    return replacesLaterFiles() && OutputFiles.beside(Optional.empty()).test(each);
+                  }
+                  return !(byVersion
+                      ? was.equals(each.bytes() + "/" + each.version())
+                      : was.startsWith(each.bytes() + "/"));
                 })
             .toList();
     if (other.isEmpty()) {

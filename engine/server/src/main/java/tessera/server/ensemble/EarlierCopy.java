@@ -11,11 +11,14 @@ import org.slf4j.LoggerFactory;
 import tessera.net.cluster.DurableFiles;
 
 /**
- * Recognises a copy of the files of a release that kept no {@link DiskId}. The directory's stamp
- * was written before ZooKeeper's last transaction, unless a tool has copied it since. No tool can
- * set a file's time of change back.
+ * Recognises a copy of the files of a release that kept no {@link DiskId}. Neither the directory's
+ * stamp nor ZooKeeper's log has changed since the last transaction, unless a tool has copied it. No
+ * tool can set a file's time of change back.
  */
 final class EarlierCopy {
+  /** For a slow disk, and for the clocks of a leader and a follower. */
+  private static final long SLACK_MILLIS = 5000;
+
   private EarlierCopy() {}
 
   /** To be asked before ZooKeeper starts. The answer is kept, since that erases the evidence. */
@@ -27,8 +30,7 @@ final class EarlierCopy {
       if (!Files.exists(note)
           && Files.isDirectory(files)
           && !DiskId.isIn(files)
-          && ((FileTime) Files.getAttribute(stamp, "unix:ctime")).toMillis()
-              > lastTransactionMillis(files)) {
+          && wasCopied(files, stamp)) {
         DurableFiles.write(note, "");
       }
       return Files.exists(note);
@@ -39,11 +41,11 @@ final class EarlierCopy {
     }
   }
 
-  private static long lastTransactionMillis(Path files) throws IOException {
+  private static boolean wasCopied(Path files, Path stamp) throws IOException {
     File[] logs = FileTxnLog.getLogFiles(files.toFile().listFiles(), Long.MAX_VALUE);
     long lastMillis = Long.MAX_VALUE;
     if (logs.length == 0) {
-      return lastMillis;
+      return false;
     }
     File newest = logs[logs.length - 1];
     try (var log =
@@ -53,6 +55,14 @@ final class EarlierCopy {
         lastMillis = log.getHeader().getTime();
       }
     }
-    return lastMillis;
+    // A second pass of rsync leaves the stamp as it is.
+    FileTime logChanged = changeTimeOf(newest.toPath());
+    return changeTimeOf(stamp).toMillis() > lastMillis
+        || !logChanged.equals(Files.getLastModifiedTime(newest.toPath()))
+        || logChanged.toMillis() - SLACK_MILLIS > lastMillis;
+  }
+
+  private static FileTime changeTimeOf(Path file) throws IOException {
+    return (FileTime) Files.getAttribute(file, "unix:ctime");
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
@@ -12,14 +13,14 @@ import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class EarlierCopyTest {
   @TempDir Path state;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void stampThatIsYoungerThanTheLastTransactionShowsACopyForGood(boolean younger)
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void youngStampOrCopiedLogShowsACopyForGood(boolean younger, boolean copiedLog)
       throws IOException {
     Path stamp = Files.createFile(state.resolve("node.properties"));
     DataDirectory data = new DataDirectory(state);
@@ -29,9 +30,12 @@ class EarlierCopyTest {
       log.append(new Request(1, 1, header.getType(), header, new CreateSessionTxn(1), 1));
       log.commit();
     }
+    if (copiedLog) {
+      Files.setLastModifiedTime(data.files.resolve("log.1"), FileTime.fromMillis(0));
+    }
 
-    assertThat(EarlierCopy.isIn(state)).isEqualTo(younger);
+    assertThat(EarlierCopy.isIn(state)).isEqualTo(younger || copiedLog);
     data.disk.load();
-    assertThat(EarlierCopy.isIn(state)).isEqualTo(younger);
+    assertThat(EarlierCopy.isIn(state)).isEqualTo(younger || copiedLog);
   }
 }
