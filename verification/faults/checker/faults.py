@@ -75,14 +75,13 @@ class Faults:
             return [worker.process.poll() for worker in workers]
 
         wait_until(lambda: None not in statuses(), SECONDS_OF_GRACE + SECONDS_TO_EXIT, 0.005)
-        # If nobody stays, those that hold the only copies must say so.
+        # If nobody stays, those that hold the only copies must say so. A store must be within reach.
         everyone = len(workers) == len(self._cluster.workers)
         saved = self._cluster.commands.status().get("saved", []) if everyone else []
         stored = {each["in_store"] for each in saved if each.get("survives_lost_disks") is not None}
         due = {3} if "no_store" in stored else set()
-        allowed = {0, 3} if stored - {"current"} else {0}
         what = f"{[each.name for each in workers]} exit in their grace: {statuses()} for {stored}"
-        self._cluster.recorder.claim("notice", due <= set(statuses()) <= allowed, what)
+        self._cluster.recorder.claim("notice", due <= set(statuses()) <= due | {0}, what)
         for worker in workers:
             worker.kill()
 

@@ -207,6 +207,10 @@ def kept_graph_in_a_store(setting):
         _await_store(jobs)
         _erase_all(setting, cluster)
         web.read_columns()
+        _await_store(jobs)
+        hold(Faults(cluster).notice(cluster.workers, erased=True), 0)
+        cluster.expect_everyone()
+        web.read_columns()
         column = ("iterate", *WEB, "--state", "n=0", "--update", "n=n + 1", "--rounds", 50, "--into", "n")
         for words in column, ("import", *WEB, "--changes", web.new_edges(500)[1]):
             _await_store(jobs)

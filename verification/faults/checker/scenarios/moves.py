@@ -1,5 +1,6 @@
 """Workers get notice and others join, and the moves that follow are cut off at any point."""
 
+import itertools
 import random
 import signal
 import time
@@ -120,9 +121,12 @@ def _cut_moves(setting, references):
     """The first two jobs meet their first move among the rounds, and the others in the load."""
     with setting.cluster(workers=5, controllers=3) as cluster:
         cluster.expect_everyone()
-        moves, strikes = Moves(cluster, setting.seed), []
+        moves, strikes, struck = Moves(cluster, setting.seed), [], 0
         with Traffic(cluster, setting.seed, "--min-workers", 5) as traffic:
-            for number, reference in enumerate(references):
+            for number, reference in enumerate(itertools.cycle(references)):
+                # A job that ends before it has met its faults leaves the rest to another.
+                if struck >= STRIKES_FOR_EACH_JOB * len(references):
+                    break
                 job = cluster.batch_job(setting.files(), f"{reference.code}-{number}", reference)
                 job.start("--partitions", 15)
                 if number < 2:
@@ -133,6 +137,7 @@ def _cut_moves(setting, references):
                 for _ in range(STRIKES_FOR_EACH_JOB):
                     cluster.expect_everyone()
                     (strikes := strikes or moves.strikes()).pop()()
+                    struck += 1
                     if not _next_round(job):
                         break
                 job.finish()

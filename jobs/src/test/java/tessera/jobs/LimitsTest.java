@@ -3,6 +3,7 @@ package tessera.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
+import tessera.core.job.Arguments;
+import tessera.core.job.Declarations;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.saved.Import;
@@ -78,6 +81,19 @@ class LimitsTest {
     tester.file("links", "1 2\n2 3\n").file("gone", lines(5000, id -> "" + (10 + id)));
 
     tester.run(() -> GREEDY, "--input=links", "--removed=gone");
+  }
+
+  /** Beside its tables, a page has a reference to its weights, and the row that it sends. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void setsOfSeedsReserveRoomForTheRowOfEachPage(int sets) {
+    List<String> words = new ArrayList<>(List.of("--input=links", "--seeds=seeds", "--output=out"));
+    IntStream.range(0, sets).forEach(set -> words.add("--seed-set=s" + set));
+
+    Declarations job = Declarations.of(new PageRank(), new Arguments(words, "/"));
+
+    assertThat(((Graph) job.allInputs().getFirst()).reservation().bytesPerVertex())
+        .isGreaterThanOrEqualTo(Long.BYTES + (long) Double.BYTES * sets);
   }
 
   private static String lines(int count, IntFunction<String> line) {

@@ -2,6 +2,7 @@ package tessera.formats;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import java.io.ByteArrayInputStream;
@@ -16,7 +17,9 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.formats.edges.EdgeReader.Columns;
@@ -87,6 +90,29 @@ class InputFuzzTest {
       List<String> expected = plainly(bytes, columns);
       assertThat(outcome(bytes, 1 << 20, columns)).isEqualTo(expected);
       assertThat(outcome(bytes, 1 + bytes.length / 5, columns)).isEqualTo(expected);
+    }
+  }
+
+  /** The comparisons leave these out. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 2\r3 4",
+        "1 2\r3 4\r",
+        "1\r2\n",
+        "# c\r1 2\n3 4\n",
+        "1,2\r3,4\r",
+        "\"1\"",
+        "\"1 2\"",
+        "\"1,2\""
+      })
+  void linesThatEndInCrAloneAndASingleQuotedFieldAreRefused(String text) {
+    OneFile file = new OneFile(text.getBytes(ISO_8859_1));
+    for (String name : List.of("file", "file.csv")) {
+      assertThatThrownBy(() -> Read.numbers(file, Read.input(name), 1 << 20, Columns.LINKS), name)
+          .isInstanceOf(BadInputException.class);
+      assertThatThrownBy(() -> Read.texts(file, Read.input(name), 1 << 20), "text ids in %s", name)
+          .isInstanceOf(BadInputException.class);
     }
   }
 

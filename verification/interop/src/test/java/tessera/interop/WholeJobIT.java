@@ -1,6 +1,7 @@
 package tessera.interop;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static tessera.interop.Store.FILES;
@@ -15,6 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -65,7 +68,7 @@ class WholeJobIT {
             "--seed=5",
             "--output",
             home + "/in"));
-    ProcessHandle victim = liveWorker();
+    ProcessHandle victim = liveWorkers().findFirst().orElseThrow();
     Process job = startSavingJob(home);
     victim.destroyForcibly();
     expectRanks(job, home);
@@ -85,6 +88,45 @@ class WholeJobIT {
     assertThat(Machine.run(tessera("table", "get", original, "counts", 1, "--cluster", cluster)))
         .contains("42");
     Machine.run(tessera("cancel", original, "--cluster", cluster));
+  }
+
+  /** The job fails unless its input has the same sum between any two calls. */
+  @ParameterizedTest
+  @EnumSource(names = {"HDFS", "S3"})
+  void aServingJobsInputComesBackFromItsCheckpointsInTheStore(Store store) throws IOException {
+    String home = store.freshDirectory();
+    String job = "sums-" + store;
+    String numbers =
+        LongStream.rangeClosed(1, 10_000).mapToObj(Long::toString).collect(joining("\n"));
+    Store.write(home + "/in", numbers.getBytes(UTF_8));
+    ProcessBuilder run =
+        tessera("run", "--jar", jarOfInputCounters(), "InputCounters", "--cluster", cluster);
+    run.command().addAll(List.of("--input", home + "/in", "--checkpoints", home + "/saved"));
+    run.command().addAll(List.of("--sum=50005000", "--name", job, "--detach"));
+    Machine.run(run);
+    Machine.run(tessera("table", "update", job, "counts", 1, 42, "--cluster", cluster));
+    FILES.delete(home + "/in");
+
+    liveWorkers().flatMap(ProcessHandle::children).forEach(ProcessHandle::destroyForcibly);
+
+    for (int call = 0; call < 2; call++) {
+      assertThat(
+              Machine.run(
+                  tessera("table", "get", job, "counts", 1, "--timeout=120", "--cluster", cluster)))
+          .isEqualToIgnoringNewLines("42");
+    }
+    Machine.run(tessera("cancel", job, "--cluster", cluster));
+  }
+
+  private Path jarOfInputCounters() {
+    Path tools = Path.of(System.getProperty("java.home"), "bin");
+    Path source = Machine.ROOT.resolve("verification/faults/jobs/InputCounters.java");
+    Path classes = scratch.resolve("classes");
+    Path jar = scratch.resolve("job.jar");
+    Machine.run(
+        tools.resolve("javac"), "-cp", TESSERA.resolveSibling("lib/*"), "-d", classes, source);
+    Machine.run(tools.resolve("jar"), "cf", jar, "-C", classes, ".");
+    return jar;
   }
 
   @ParameterizedTest
@@ -245,13 +287,11 @@ class WholeJobIT {
     return Files.readString(scratch.resolve("events"));
   }
 
-  private static ProcessHandle liveWorker() {
+  private static Stream<ProcessHandle> liveWorkers() {
     return Pattern.compile("\"id\":\"worker-[^}]*?\"pid\":(\\d+)")
         .matcher(Machine.run(tessera("status", "--json", "--cluster", cluster)))
         .results()
-        .flatMap(found -> ProcessHandle.of(Long.parseLong(found.group(1))).stream())
-        .findFirst()
-        .orElseThrow();
+        .flatMap(found -> ProcessHandle.of(Long.parseLong(found.group(1))).stream());
   }
 
   private static String refusal(ProcessBuilder command) throws Exception {

@@ -153,6 +153,21 @@ class EarlierInputTest {
     assertThat(old.failureOf("copy")).contains("number-values", CHANGED);
   }
 
+  /** It should go on by itself, since no file has another name or content. */
+  @ParameterizedTest
+  @Tag("known-bug")
+  @ValueSource(strings = {"/records/2.csv", "/urls/2"})
+  void copyNeedsNoConfirmationInFormat5(String file) {
+    Release old = open(FORMAT_5, file.endsWith(".csv") ? "records" : "hosts");
+    old.world.shared().put(FILES + file, old.world.shared().read(FILES + file).orElseThrow());
+
+    old.restore();
+
+    assertThat(old.failureOf("copy")).contains(DOUBT);
+    old.resume();
+    old.requireConverted();
+  }
+
   @ParameterizedTest
   @CsvSource({
     "records, /records/2.csv, /records/2-renamed.csv",

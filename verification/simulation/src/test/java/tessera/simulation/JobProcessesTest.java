@@ -327,6 +327,24 @@ class JobProcessesTest {
     assertThat(small.state()).isEqualTo(JobState.RUNNING);
   }
 
+  /** A budget leaves each size of worker another share of its memory. */
+  @Test
+  void jobThatFitsNoHeapFailsOnUnlikeWorkersToo() {
+    cluster.addWorker(2 * GIB, 2 * GIB);
+    minWorkers = 4;
+    Submission serving = serving("serving", GIB);
+    Submission small = running("small", JobSpec.DEFAULT_MEMORY);
+    Submission large = running("large", JobSpec.DEFAULT_MEMORY);
+    makeGarbage(List.of("small", "large"), 10);
+    long before = restarts(large);
+
+    keepAndMakeGarbage(Map.of("small", GIB / 8, "large", 6 * GIB), 25);
+
+    assertThat(restarts(large) - before).isLessThanOrEqualTo(3);
+    assertThat(large.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
+    assertThat(List.of(serving, small)).allMatch(job -> job.state() == JobState.RUNNING);
+  }
+
   @ParameterizedTest
   @CsvSource({"1800, 700, 1500", "1600, 900, 1500"})
   void threeJobsThatGrowInTurnFailNoneOfThem(long largeMib, long mib, long laterMib) {
@@ -527,6 +545,10 @@ class JobProcessesTest {
   }
 
   private Submission serving(String name) {
+    return serving(name, JobSpec.DEFAULT_MEMORY);
+  }
+
+  private Submission serving(String name, long memoryBytes) {
     cluster.offer(
         name,
         () ->
@@ -534,7 +556,7 @@ class JobProcessesTest {
               ServedTable.declare(tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
               return Controller::serveForever;
             });
-    Submission job = submit(name, JobSpec.DEFAULT_MEMORY);
+    Submission job = submit(name, memoryBytes);
     await(() -> job.state() == JobState.RUNNING);
     return job;
   }

@@ -152,6 +152,7 @@ class OverloadTest {
     long wait = world.eventQueue().now() - start;
     long openRound = status().round() + 1;
     await(ended);
+    assertThat(world.eventQueue().now() - start - wait).isLessThan(4 * SECOND);
     assertThat(status().round()).isLessThanOrEqualTo(openRound);
     delay.accept(machine, 0);
     return causesAfter(job, verdict).anyMatch((name + " stopped answering")::equals)

@@ -1,7 +1,9 @@
 package tessera.simulation.formats;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.nio.ByteBuffer;
@@ -9,9 +11,13 @@ import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -95,6 +101,61 @@ class StoredFormatsTest {
     assertThat(lines).isEqualTo(Files.readAllLines(FORMATS.resolve("checkpoint-files.txt")));
   }
 
+  /** Unlike the comparison of bytes, this depends on no order of rows. */
+  @Test
+  void releasedSegmentsAreReadAsTheirRows() throws IOException {
+    List<String> released = Files.readAllLines(FORMATS.resolve("checkpoint-files.txt"));
+    Map<String, Map<Object, Object>> read = new HashMap<>();
+    for (OwnedTable<?> table : EveryTable.empty(PAGES)) {
+      int first = released.indexOf("segments of " + table.name()) + 1;
+      // Each segment of a table of one round stands alone, and the third is empty.
+      boolean fresh = table.name().equals("fresh pages");
+      for (int round : fresh ? List.of(1) : List.of(0, 1, 2)) {
+        byte[] segment = HexFormat.of().parseHex(released.get(first + round).strip());
+        table.partition(0).restore(new ByteArrayInputStream(segment));
+      }
+      read.put(table.name(), rowsOf(table));
+    }
+
+    long sum = close(1) + heavy(1);
+    assertThat(read.get("longs")).isEqualTo(Map.of(1L, List.of(sum)));
+    assertThat(read.get("vectors")).isEqualTo(Map.of(1L, List.of(sum, sum, sum)));
+    assertThat(read.get("objects")).isEqualTo(Map.of("key 1", sum));
+    // A page that is removed has its merge's identity.
+    assertThat(read.get("kept pages").remove(0L)).isEqualTo(List.of(Long.MAX_VALUE));
+    assertThat(read.get("kept pages"))
+        .isEqualTo(rows(1, PAGES, key -> key < 9 ? heavy(key) : close(key)));
+    assertThat(read.get("fresh pages")).isEqualTo(rows(0, 9, StoredFormatsTest::heavy));
+  }
+
+  private static Map<Object, Object> rowsOf(OwnedTable<?> table) {
+    Map<Object, Object> rows = new HashMap<>();
+    if (table instanceof NumberTable numbers) {
+      numbers
+          .partition(0)
+          .forEach(
+              (key, values, at) ->
+                  rows.put(key, Arrays.stream(values, at, at + numbers.width()).boxed().toList()));
+    } else {
+      ((EncodedTable<?, ?>) table).partition(0).forEach(rows::put);
+    }
+    return rows;
+  }
+
+  private static Map<Long, List<Long>> rows(long from, long to, LongUnaryOperator value) {
+    return LongStream.range(from, to)
+        .boxed()
+        .collect(toMap(key -> key, key -> List.of(value.applyAsLong(key))));
+  }
+
+  private static long close(long key) {
+    return (1L << 50) + 4 * key;
+  }
+
+  private static long heavy(long key) {
+    return 3L << 5 * key;
+  }
+
   @Test
   void onlyReleasedFormatsAreRead() {
     assertThat(List.of(5, 8, 9, Term.FORMAT)).allMatch(Term::canRead);
@@ -123,8 +184,8 @@ class StoredFormatsTest {
     for (OwnedTable<?> table : EveryTable.empty(PAGES)) {
       lines.add("segments of " + table.name());
       int keys = table.name().endsWith("pages") ? PAGES : 2;
-      send(table, ShuffleMessages.Kind.UPDATES, keys, key -> (1L << 50) + 4 * key);
-      send(table, ShuffleMessages.Kind.UPDATES, Math.min(keys, 9), key -> 3L << 5 * key);
+      send(table, ShuffleMessages.Kind.UPDATES, keys, StoredFormatsTest::close);
+      send(table, ShuffleMessages.Kind.UPDATES, Math.min(keys, 9), StoredFormatsTest::heavy);
       send(table, ShuffleMessages.Kind.REMOVALS, 1, _ -> 0);
     }
   }

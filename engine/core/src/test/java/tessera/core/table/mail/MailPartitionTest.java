@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.api.Lifetime;
@@ -57,6 +58,23 @@ class MailPartitionTest {
     partition.commit();
 
     assertThatThrownBy(() -> save(unwritten)).isInstanceOf(Aborted.class);
+  }
+
+  /** Release 0.2.0 wrote these bytes, for two runs of keys and values. */
+  @Test
+  void segmentOfFormat9IsRead() throws IOException {
+    String segment =
+        "000000420400000001000000000000002c01000000000000000000000001002b01070000000000000000000000000100000003000000000400000000f9ffffffff00000000000000003802000000000000000000008005000000000000000000000000000000000500000000000080ffffffffffffffff0000000000000000000001";
+
+    partition.restore(new ByteArrayInputStream(HexFormat.of().parseHex(segment)));
+
+    List<Long> read = new ArrayList<>();
+    MessageBatches batches = partition.unsorted();
+    for (int longs; (longs = batches.next()) > 0; ) {
+      Arrays.stream(batches.messages(), 0, longs).forEach(read::add);
+    }
+    assertThat(read)
+        .containsExactly(1L, 10L, 1L, 11L, 2L, 1L << 40, 300L, 7L, Long.MIN_VALUE, -1L, 5L, 0L);
   }
 
   private void deliver(long value) {
