@@ -52,4 +52,3 @@ Sorting and storing each vertex's edges takes 2.0 of the 25 processor seconds of
 - A planned move prepares nothing for a built graph, and is not weighed by its size.
 - A built graph gets at most 60% of the heap for its layout, less what other graphs hold. Nothing divides the heap among graphs exactly, and `plan` does not count mailboxes or built graphs.
 - Messages have a fixed width. `dedup` cuts text ids into pieces.
-- The saved form of a mailbox is not yet among the frozen formats, and no test builds a graph in a job that serves.

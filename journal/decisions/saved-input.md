@@ -61,6 +61,6 @@ Format 5 recorded one hash of names and times, and checksums only for local file
 
 - Cached records are parsed three times at the start: by the original table, to be saved, and from the part. The first could go.
 - Each checkpoint's manifest lists the input's segments, of up to 32 MiB each: about 1 MB for a terabyte. That was not measured.
-- Nothing was run with a saved input on HDFS or S3, or one that is larger than the workers' memory.
+- Only records have been saved on HDFS or S3, or been larger than the workers' heaps. Graphs and vectors have not.
 - The load's own record of the saved graph is stored too. A release that changes it needs only the ranges from it.
 - When 0.2.0 is released, make backups of it as `verification/simulation/src/test/backups/regenerate` does, so that the parts' encodings are held to.

@@ -10,6 +10,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** The leader looks at all that the job saved, including a version with `--no-promote`. So does `resume` of a finished job.
 
-**Test.** `RetriesTest.attachNoticesThatTheJobsOwnResultIsLost`, not run without the fix.
+**Test.** `RetriesTest.attachNoticesThatTheJobsOwnResultIsLost`, seen to fail with a leader that looks only at the live table.
 
 **Cost.** None.

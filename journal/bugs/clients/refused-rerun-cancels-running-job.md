@@ -10,6 +10,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** The leader cancels, after a dry run of the new job's admission. That [includes its output and stores](rerun-refused-for-its-output-cancels-running-job.md).
 
-**Test.** `RetriesTest.runningJobIsCancelledOnlyForOneThatPassesItsChecks`, not run without the fix.
+**Test.** `RetriesTest.runningJobIsCancelledOnlyForOneThatPassesItsChecks`, seen to fail with a leader that cancels although the dry run refuses.
 
 **Cost.** Such a job is admitted twice.

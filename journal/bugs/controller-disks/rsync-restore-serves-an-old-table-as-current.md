@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 The same check emptied a log (`emptied-log-serves-an-old-table-as-current`). A log that is shorter than ZooKeeper allocates, or none at all, now gives a new id too. One that is zeroed in place, or cut beyond its first MiB, still does not.
 
-**Test.** `DiskIdTest.logThatAloneWasPutBackGivesANewId`. It was not run without the fix; the case of this name shows the bug there.
+**Test.** `DiskIdTest.logThatAloneWasPutBackGivesANewId`. It was seen to fail without the comparison of a log's times.

@@ -8,4 +8,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** It lies in a private directory.
 
-**Test.** `WatchingIT.profileShowsTheJobsOwnCode` runs the new path, and `FlightRecordingTest` checks the mode. That was not run without the fix.
+**Test.** `WatchingIT.profileShowsTheJobsOwnCode` runs the new path, and `FlightRecordingTest` checks the mode. That was seen to fail with a directory that others can read.

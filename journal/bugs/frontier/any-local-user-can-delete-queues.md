@@ -9,6 +9,6 @@ Date: 2027-01-09. Status: fixed.
 **Fix.** At a connection's first call the gateway looks up the owner of the crawler's socket in `/proc/self/net/tcp`. It admits its own user, root, and those in the file `frontier-users`; others get `PERMISSION_DENIED`, with the line to add.
 A token or a Unix socket would shut out URLFrontier's clients, which know neither. An option of the job could not be given to a frontier that is already running.
 
-**Test.** `LocalUsersTest`, with a copy of the kernel's table in which the sockets are another user's. It uses the new class, so it was not run without the fix.
+**Test.** `LocalUsersTest`, with a copy of the kernel's table in which the sockets are another user's. It uses the new class, and was seen to fail when that admits every user.
 
 **Cost.** A crawler that runs as another user must be listed. Each connection reads the table once. Systems without `/proc` still admit every local user.

@@ -8,6 +8,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** That load leaves out the rules for links, the text ids that they imply, `--separator`, `--comment` and `--changes-since`. By the code, a job's own `--graph` or `--into`, or a value that is invalid for the new option, still fails the job with that cause.
 
-**Test.** `GraphInputTest`. Its first test failed without the fix. The second was not run without it; the case with `--normalize` was.
+**Test.** `GraphInputTest`. Both of its tests failed without the fix.
 
 **Cost.** None.

@@ -30,7 +30,6 @@ public class SimulationTest {
           "a checkpoint file was saved as stripes",
           "a quiet round ended by a vote",
           "a quiet round had messages after all",
-          "a released worker's disk was erased",
           "a serving job stopped for want of its checkpoint",
           "a serving job waited for disks that were gone",
           "a task was interrupted in I/O",

@@ -125,7 +125,7 @@ class StoredFormatsTest {
     assertThat(read.get("kept pages").remove(0L)).isEqualTo(List.of(Long.MAX_VALUE));
     assertThat(read.get("kept pages"))
         .isEqualTo(rows(1, PAGES, key -> key < 9 ? heavy(key) : close(key)));
-    assertThat(read.get("fresh pages")).isEqualTo(rows(0, 9, StoredFormatsTest::heavy));
+    assertThat(read.get("fresh pages")).isEqualTo(rows(0, PAGES, key -> key < 9 ? heavy(key) : 0));
   }
 
   private static Map<Object, Object> rowsOf(OwnedTable<?> table) {
