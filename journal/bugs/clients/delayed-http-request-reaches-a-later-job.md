@@ -7,6 +7,7 @@ Date: 2027-01-09. Status: fixed.
 **Cause.** The name was looked up when the request arrived.
 
 **Fix.** It was first thought that a server cannot tell such a request from a new one. But a request was sent after its connection's handshake, and after the last response on it. The leader says for how long no earlier job has had the name; if that is shorter, the answer is 429, and only a client that is still there sends it again.
+The name counts as reused from the start of the later admission; a tester found that the first fix missed that (`delayed-cancel-reaches-a-job-in-admission`).
 Requiring a `submission` would have broken every script that follows the manual.
 
 **Test.** `HttpApiIT.changeThatMayBeOlderThanTheJobDoesNotReachIt`, which failed without the fix.

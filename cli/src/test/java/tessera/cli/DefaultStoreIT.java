@@ -28,6 +28,7 @@ class DefaultStoreIT {
               "components",
               "--input=generated:web?links=1K",
               "--publish=parts",
+              "--output=parts",
               "--name=done");
       cluster.start(done).succeeds();
       assertThat(cluster.start(done, "--attach", "--store=own").exitsWith(1).err())

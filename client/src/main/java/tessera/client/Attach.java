@@ -195,9 +195,9 @@ final class Attach {
 
   /** Success would say that the store has the job's table or graph. */
   private Optional<String> missingStore(JobSpec job, Reply.ResultChecked checked) {
-    boolean missing = job.store().isEmpty() && !wanted.store().isEmpty();
-    return missing && !checked.hasOutput() && !checked.failedBeforeCommit()
-        ? Optional.of("without --store")
+    boolean missing = !wanted.store().isEmpty() && !job.store().equals(wanted.store());
+    return missing && !checked.failedBeforeCommit()
+        ? Optional.of("without --store " + wanted.store())
         : Optional.empty();
   }
 

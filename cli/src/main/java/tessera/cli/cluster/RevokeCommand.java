@@ -1,7 +1,9 @@
 package tessera.cli.cluster;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -24,6 +26,7 @@ import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.ClusterDirectory.Held;
 import tessera.protocol.Identity;
 import tessera.protocol.Role;
+import tessera.protocol.encoding.Bytes;
 
 /** {@code tessera cluster revoke}. */
 @Command(
@@ -95,19 +98,42 @@ final class RevokeCommand implements Action {
   /** Only once the node is shut out, or it could learn the new ones. */
   private static void replaceWhatNodesKnow(ClusterDirectory cluster, ProtocolClient client)
       throws IOException {
-    Token.change(client);
-    System.err.println("The dashboard has a new token, which \"tessera status --token\" prints.");
     if (cluster.zooKeeper().isEmpty()) {
+      changeToken(client, new SecureRandom().nextLong());
       return;
     }
     if (cluster.authority().isEmpty()) {
       throw new CommandFailure(
-          "a revoked node keeps the password for ZooKeeper, which only the authority can replace; repeat this in its directory");
+          "a revoked node keeps the token and the password for ZooKeeper, which only the authority can replace; repeat this in its directory");
+    }
+    // The salt is a hash of the secrets in use. A file without those must never replace theirs.
+    Optional<Long> inUse = Token.salt(client);
+    if (inUse.isPresent() && !saltsOf(cluster).contains(inUse.get())) {
+      throw new CommandFailure(
+          "%s is damaged or out of date, so the token and ZooKeeper's password stay; copy a controller's over it, and repeat this"
+              .formatted(cluster.path().resolve("credentials/secret.pem")));
     }
     cluster.addSecret();
+    changeToken(client, saltsOf(cluster).getLast());
     System.err.printf(
         "Copy %s to every controller, and back it up. ZooKeeper's password changes as soon as one has it.%n",
         cluster.path().resolve("credentials/secret.pem"));
+  }
+
+  /** For each secret, a hash of it and of all before it. */
+  private static List<Long> saltsOf(ClusterDirectory cluster) throws IOException {
+    List<Long> salts = new ArrayList<>();
+    ByteArrayOutputStream all = new ByteArrayOutputStream();
+    for (byte[] secret : cluster.credentials().secrets()) {
+      all.writeBytes(secret);
+      salts.add(HexFormat.fromHexDigitsToLong(Bytes.sha256(all.toByteArray()), 0, 16));
+    }
+    return salts;
+  }
+
+  private static void changeToken(ProtocolClient client, long salt) {
+    Token.change(client, salt);
+    System.err.println("The dashboard has a new token, which \"tessera status --token\" prints.");
   }
 
   private void revoke(ProtocolClient client, long serial) {

@@ -3,7 +3,6 @@ package tessera.cli.command;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
-import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.Optional;
 import javax.crypto.Mac;
@@ -28,13 +27,17 @@ public final class Token {
   }
 
   /** Returns once no dashboard shows anything for an earlier token. */
-  public static void change(ProtocolClient leader) {
-    Client.await(leader.send(new Request.ChangeToken(new SecureRandom().nextLong())));
+  public static void change(ProtocolClient leader, long salt) {
+    Client.await(leader.send(new Request.ChangeToken(salt)));
   }
 
   /** Throws if no leader answers. */
   public String current(ProtocolClient leader) {
-    return with(((Reply.TokenSalt) Client.await(leader.send(new Request.ReadTokenSalt()))).salt());
+    return with(salt(leader));
+  }
+
+  public static Optional<Long> salt(ProtocolClient leader) {
+    return ((Reply.TokenSalt) Client.await(leader.send(new Request.ReadTokenSalt()))).salt();
   }
 
   /** The token until it is first changed. */

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.cli.http.HttpReply;
+import tessera.client.RequestException;
 
 /** Decides who may look: anyone on this machine if there is no token, or else whoever has it. */
 final class AccessControl {
@@ -55,7 +56,15 @@ final class AccessControl {
             .toList();
     String known = lastKnown;
     if (!offered.isEmpty() && (forData || !isAmong(known, offered))) {
-      known = token.get().get();
+      try {
+        known = token.get().get();
+      } catch (RequestException e) {
+        if (isAmong(known, offered)) {
+          throw e;
+        }
+        // The exception names the controllers, and this may be a stranger.
+        return Optional.of(HttpReply.text(503, "The token cannot be checked without a leader."));
+      }
       lastKnown = known;
     }
     if (!tokenInQuery.isEmpty() && isAmong(known, List.of(tokenInQuery)) && path.equals("/")) {

@@ -40,7 +40,7 @@ final class JobNames {
     Request identify = new Request.Identify(request.name(), /* toControl= */ false);
     for (int tries = 0; tries < TRIES; tries++) {
       var found = (Reply.Identified) Client.await(request.leader().send(identify));
-      Job job = new Job(request.name(), found.submissions().getFirst());
+      Job job = new Job(request.name(), found.submissions().getLast());
       if (found.nanosSinceReuse() >= System.nanoTime() - sentAfterNanos
           || lastSubmitted.equals(Optional.of(job))) {
         return found.submissions();

@@ -127,6 +127,9 @@ final class Submissions {
   /** When a job of each name was last erased, if that was in this term. */
   private final Map<String, Long> erasedNanos = new HashMap<>();
 
+  /** When each of the {@link #submitters} first asked. */
+  private final Map<String, Long> openedNanos = new HashMap<>();
+
   private final long termBeganNanos;
 
   Submissions(
@@ -161,6 +164,10 @@ final class Submissions {
 
   /** For at least so long, no earlier job has had this name. */
   long nanosSinceReuse(String name) {
+    Long opened = openedNanos.get(name);
+    if (opened != null && jobs.named(name).isPresent()) {
+      return environment.scheduler().nowNanos() - opened;
+    }
     return listed(erased).stream().anyMatch(job -> job.name.equals(name))
         ? environment.scheduler().nowNanos() - erasedNanos.getOrDefault(name, termBeganNanos)
         : Long.MAX_VALUE;
@@ -313,7 +320,11 @@ final class Submissions {
   private Consumer<Reply> await(Submitter submitter) {
     String name = submitter.spec.name();
     submitters.put(name, submitter);
-    return reply -> Objects.requireNonNull(submitters.remove(name)).client.accept(reply);
+    openedNanos.put(name, environment.scheduler().nowNanos());
+    return reply -> {
+      openedNanos.remove(name);
+      Objects.requireNonNull(submitters.remove(name)).client.accept(reply);
+    };
   }
 
   private static Optional<Reply> checkSize(JobSpec spec) {
