@@ -9,7 +9,9 @@ One of three controllers was down while a table was replaced. The other two lost
 
 **Fix.** A controller's `DiskId` shows whether its files have been in place since an earlier release. Unless a majority's have, the leader waits for every worker that the records name, and an empty namesake does not count (`UnnamedDisks`).
 
-**What is left.** 0.2.0 kept no inode, so a backup of its files that is put back with new times of modification (`cp -r`) passes for the original. Its records forget a worker after 10 s of absence, not a minute.
+At first a backup that was put back with `cp -r` passed for the original, as an independent check showed (`upgrade-from-copied-backups-serves-an-old-table`). `EarlierCopy` now tells it by times of change that are later than its last transaction; `EarlierCopyTest` was seen to fail without that.
+
+**What is left.** The records of 0.2.0 forget a worker after 10 s of absence, not a minute.
 A single controller does not wait. It did at first, and `SavedStateIT` showed that a moved cluster then could not go on from its `--store`.
 
 **Tests.** `ControllerDisksTest.olderRecordsOfFormat9AreNotServedWhileARecordedWorkerIsLate` and `DiskIdTest`. The first was seen to fail with the wait switched off. The case showed the bug, and now holds.

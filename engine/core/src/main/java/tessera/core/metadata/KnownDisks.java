@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import tessera.protocol.Message.Heartbeat;
+import tessera.protocol.Since;
 
 /**
  * The disks that the cluster had when this entry was written. A controller that falls behind so
@@ -28,7 +29,7 @@ public record KnownDisks(Map<String, Long> controllers, Map<Long, Worker> worker
    *
    * @param place its host and state directory
    */
-  public record Worker(String name, String place) {
+  public record Worker(String name, @Since(10) String place) {
     static Worker of(Heartbeat heard) {
       return new Worker(
           heard.worker().name(), heard.worker().host() + ":" + heard.stateDirectory());

@@ -73,7 +73,7 @@ final class DataDirectory {
     files = path.resolve("version-2");
     leaving = path.resolve("leaving");
     branches = new Branches(path);
-    disk = new DiskId(files);
+    disk = new DiskId(files, () -> EarlierCopy.isIn(state));
   }
 
   FileTxnSnapLog open() throws IOException {

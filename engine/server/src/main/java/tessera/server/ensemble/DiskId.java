@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.metadata.KnownDisks;
@@ -25,9 +26,12 @@ final class DiskId {
   private final Path files;
   private final Path file;
   private final Path inode;
+  private final BooleanSupplier copied;
   private volatile long id;
 
-  DiskId(Path files) {
+  /** {@code copied} says whether files without an id are an {@link EarlierCopy}. */
+  DiskId(Path files, BooleanSupplier copied) {
+    this.copied = copied;
     this.files = files;
     file = files.resolve(FILE);
     inode = files.resolve("disk-id-inode");
@@ -45,7 +49,7 @@ final class DiskId {
     Optional<String> saved = DurableFiles.readSealed(file);
     if (!hasSnapshot() || !logsAreIntact()) {
       renew();
-    } else if (Files.notExists(file) && Files.notExists(inode)) {
+    } else if (Files.notExists(file) && Files.notExists(inode) && !copied.getAsBoolean()) {
       // Format 9 gave its disks no id.
       id = KnownDisks.upgradedId(ThreadLocalRandom.current().nextLong());
       save();

@@ -90,7 +90,7 @@ class DiskIdTest {
   }
 
   private long load() throws IOException {
-    DiskId disk = new DiskId(files);
+    DiskId disk = new DiskId(files, () -> false);
     disk.load();
     return disk.get();
   }

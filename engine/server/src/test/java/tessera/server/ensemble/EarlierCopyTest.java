@@ -14,6 +14,7 @@ import org.apache.zookeeper.txn.TxnHeader;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.core.metadata.KnownDisks;
 
 class EarlierCopyTest {
   @TempDir Path state;
@@ -35,7 +36,9 @@ class EarlierCopyTest {
     }
 
     assertThat(EarlierCopy.isIn(state)).isEqualTo(younger || copiedLog);
+    Files.createFile(data.files.resolve("snapshot.0"));
     data.disk.load();
+    assertThat(KnownDisks.predatesFormat10(data.disk.get())).isEqualTo(!younger && !copiedLog);
     assertThat(EarlierCopy.isIn(state)).isEqualTo(younger || copiedLog);
   }
 }
