@@ -20,7 +20,7 @@ While the original is stopped, nothing tells a copy from a move.
 ## The rule
 
 A leader none of whose voting disks is among the recorded ones begins a fork, with a random id, in its first write. A fork deletes only files with its id, and removes a directory only if no other fork has a checkpoint there.
-It reads the files that it inherited, but builds on none: its first checkpoint writes all again, and copies in a store are made again from the workers. Release 0.2.0 does not take the new names for checkpoints.
+It reads the files that it inherited, but builds on none: a job saves all again as soon as it has been restored, and copies in a store are made again from the workers. Release 0.2.0 does not take the new names for checkpoints.
 
 Earlier releases recorded no disks. Their state counts as copied if its stamp or its log was last changed after ZooKeeper's last transaction. The stamp alone was tried first, and an independent check beat that with two passes of rsync. Taking every upgrade for a fork would be simpler, but would leave every cluster's files behind once.
 A `chown` just before the upgrade looks like a copy too, which costs only room.

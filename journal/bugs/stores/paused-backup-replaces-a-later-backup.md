@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **The cause.** The commit never checked that it still had its claim.
 
-**The fix.** It looks for its `_STARTED` first, and otherwise removes its own data and fails. A pause between that look and the last few requests can still do the same, since those are not conditional.
+**The fix.** It looks for its `_STARTED` first, and otherwise removes its own data and fails. An independent check showed that a pause just after that look did the same. So the manifest is now staged in the data directory before a second look, and moved from there.
 
 **The test.** `PausedBackupTest`, seen to fail without the fix.
 

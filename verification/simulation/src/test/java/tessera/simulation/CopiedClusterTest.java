@@ -53,6 +53,22 @@ class CopiedClusterTest extends ServingCluster {
     assertThat(valueOf("job", 2)).isEqualTo(1);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleCopySavesItsStateAgain(boolean inStore) {
+    serve(inStore);
+    var _ = stop();
+    List<String> inherited = world.shared().filesUnder(Cluster.CHECKPOINTS);
+    startAsCopy();
+    world.eventQueue().runFor(20 * SECOND);
+    Runnable copy = stop();
+
+    inherited.forEach(world.shared()::lose);
+
+    startWithoutWorkersDisks(copy);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
   private void serve(boolean inStore) {
     cluster.offer(
         "job",

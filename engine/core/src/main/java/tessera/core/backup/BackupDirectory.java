@@ -94,6 +94,7 @@ public record BackupDirectory(FileStore files, String location) {
 
   /** Removes what an unfinished backup has written. */
   void discard(long id) throws IOException {
+    files.delete(dataLocation(id) + "/" + MANIFEST);
     files.delete(dataLocation(id) + STARTED);
     new DatasetDirectory(files, dataLocation(id)).remove();
   }
@@ -103,25 +104,33 @@ public record BackupDirectory(FileStore files, String location) {
         location + " is not empty, and a backup replaces nothing; choose a new directory");
   }
 
-  /** Completes the backup. It may be repeated. */
+  /**
+   * Completes the backup. It may be repeated. The command may pause at any step, while its
+   * directory is deleted and gets a later backup. So strays are found, and the manifest is staged,
+   * before the claim is checked; a late move then has no source.
+   */
   void commit(Stored stored) throws IOException {
-    if (files.describe(dataLocation(stored.id) + STARTED).isEmpty()) {
-      if (files.describe(location + "/" + MANIFEST).isPresent() && open().id == stored.id) {
-        return;
+    String data = dataLocation(stored.id);
+    if (files.describe(data + STARTED).isPresent()) {
+      checkSizes(stored);
+      List<String> strays = strays(stored.id);
+      var named = stored.backup.manifest().files().stream().map(Manifest.SavedFile::name).toList();
+      new DatasetDirectory(files, data).sweep(Long.MAX_VALUE, named);
+      VersionedFile manifest = new VersionedFile(Term.FORMAT, Wire.encode(Stored.class, stored));
+      files.write(data + "/" + MANIFEST, manifest.encode(SIGNATURE));
+      if (files.describe(data + STARTED).isPresent()) {
+        for (String stray : strays) {
+          new DatasetDirectory(files, stray).remove();
+        }
+        files.move(Map.of(data + "/" + MANIFEST, location + "/" + MANIFEST));
       }
-      // On an object store the workers go on writing, and a later backup may be here by now.
+    }
+    if (files.describe(data + STARTED).isPresent()) {
+      files.delete(data + STARTED);
+    } else if (files.describe(location + "/" + MANIFEST).isEmpty() || open().id != stored.id) {
       discard(stored.id);
       throw new BadInputException(location + " was deleted while the backup ran; make it again");
     }
-    checkSizes(stored);
-    for (String stray : strays(stored.id)) {
-      new DatasetDirectory(files, stray).remove();
-    }
-    var named = stored.backup.manifest().files().stream().map(Manifest.SavedFile::name).toList();
-    new DatasetDirectory(files, dataLocation(stored.id)).sweep(Long.MAX_VALUE, named);
-    VersionedFile manifest = new VersionedFile(Term.FORMAT, Wire.encode(Stored.class, stored));
-    files.write(location + "/" + MANIFEST, manifest.encode(SIGNATURE));
-    files.delete(dataLocation(stored.id) + STARTED);
   }
 
   /** Reads the manifest, and checks that every data file is there and has the right size. */

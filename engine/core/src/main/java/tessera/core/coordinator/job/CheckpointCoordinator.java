@@ -171,10 +171,17 @@ final class CheckpointCoordinator implements Dataset.Owner {
         from.map(saved -> new ConsistentCut(saved.round(), restoredHistory()))
             .orElse(ConsistentCut.START);
     // The sooner a parsed input is saved, the sooner its files may go.
-    unsaved = metadata.hasUnsavedInput();
+    unsaved = metadata.hasUnsavedInput() || (shared.isPresent() && isOfAnotherFork(from));
     wanted = unsaved;
     dataset.repairNow(bad);
     maybeBegin(false);
+  }
+
+  /** That fork may delete its files at any time. */
+  private boolean isOfAnotherFork(Optional<Manifest> checkpoint) {
+    return checkpoint.stream()
+        .flatMap(each -> each.files().stream())
+        .anyMatch(file -> file.name().fork() != dataset.fork());
   }
 
   /** Whether an epoch of this run has got that far. Until then the job's code may be new. */
