@@ -11,23 +11,24 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
 - `inlinks --publish` fails at its end if one row takes over 4 MiB.
 - A stall can cancel a slow crawler's call within its first MiB.
-- Refusals are only in the leader's memory, so a repeated request that crosses both a refusal and a change of leader can start the job.
-- A rerun that is refused for its output or store leaves the old job cancelled. Ctrl-C during Python's `attach` does not cancel a job that it was resuming.
-- A frame in a `staging` directory has the user's umask.
+- A frame that is staged on HDFS or S3 has that place's permissions. Without `/proc`, a frontier admits every local user. A dashboard on loopback shows job names, aggregates and hot keys to every local user.
+- A client that meets a revoked node before any valid one, and has no note of it, trusts it. Programs such as curl must check `GET /v1/revoked` themselves.
+- A delayed HTTP drop without a `version`, or resume without a `submission`, means whatever has the name when it arrives.
+- A crawler's repeat from over 256 completions ago can postpone or finish a URL.
+- If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
+- At the upgrade, a backup of the only controller's files from 0.2.0 passes for the original until a worker that knows better is heard. A clone of a whole block device, with the same addresses, passes for its original.
+- On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
+- Holders outside a serving job look for their files only every 5 s. A backup's `_MANIFEST` need not get three copies on HDFS.
+- A move may prepare for 10 s before it saves, so a worker that is killed sooner after its notice costs rounds.
+- `lost_seconds` leaves out an outage in which every worker restarted too, and `removed_by_where` the links of files that were skipped.
 - A header of `--redirects` with unusual words is read in order, and `GMT` beside `BST` is refused in `--latest-by`.
-- A serving job passes over a disk whose listing is late. `generate` may write under a bare mount point.
 
 ## Other leads
 
-- **Seen:** under a kill every tenth of its time, PageRank had reached no round after five times its length. Unsplittable files and nearly full disks under repeated deaths were not tried.
-- An edit of an input that keeps its size and time can go unnoticed. So can a missing mount that no machine has and no `/etc/fstab` names, and a rival cluster's claim on NFS with caching.
-- A delayed HTTP update that names no `submission` can count in a later job of that name. Update ids are remembered for the job's life.
-- YARN deletes all saved data if it ends the application by itself, and so may a `yarn up` that times out.
+- A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
+- **Seen:** `--attach --rerun` does not run a failed job again if its commit was given up.
 - A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
-- A trial restore may take over a serving job's claim on its output. A frontier's gateway never reloads a renewed certificate.
-- The ensemble's soak twice ended without a write for a minute. It does not wait for a restarted member to vote, which would explain one of the two.
-- `circle-of-loans-fails-a-lender` no longer makes memory run short, and `StripesTest.stripesOfAFailedJobAreRepairedBeforeTwoMoreDisksAreLost` may have no checkpoint to repair.
-- [Work that did not land](measurements/trials-that-did-not-land.md) found four more, which have not been tried again: `--removed` is not normalized on a kept graph; copies can overtake each other for ever at a damaged only copy; a job waits very long for full disks; and workers are left out as slow during a move.
+- [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
@@ -36,13 +37,9 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - With one of three workers cut off from the other two, nothing was saved for 35 s, where the manual implies about 23. That was one run on a busy machine.
 - A restore whose leader lacked the mount ran for 40 s despite `--timeout 15`. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - A package without start-up caches failed an import of URLs at `--memory 300m`, and stalled a job with a fault at 160m. With the caches, executors peak at 320 MiB, against 294 in 05501d78. The cause is unknown.
-- Two narrow races may still fail a job for a lost mount: one that goes just after the driver's check, and one that returns just before the commit checks again.
-- `JobProcessesTest.crashesWithProgressBetweenThemNeverFailAJob` failed once on a tree that was never merged. Seeds 1 to 80 pass, and the cause was not found.
+- A mount that goes just after the driver's check may still fail a job.
 - `ApiException`, `PlanCommand`, `Admitting` and `TextFormat` still match the text of errors. None of them decides a job's fate.
 - A job that kept 1,400 MiB failed once on a worker of 2 GiB, beside two that kept 100 MiB each. What a job keeps may be overstated.
-- If a job that has lent memory then borrows from a third, the third's shortage fails the first borrower, even if that is steady.
-- `cluster renew` cannot replace credentials that are damaged.
-- `OverloadTest.jobThatKeepsLeavingOutWorkersBacksOff` passes with its own seed, but missed its limit of 1 s with three of fifteen others. It times the end of the epoch, which may rightly wait for a round and its checkpoint; it should time the decision.
 
 ## Progress
 
