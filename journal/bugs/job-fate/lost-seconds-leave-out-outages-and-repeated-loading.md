@@ -12,4 +12,6 @@ A load now names its sections: each wave of tasks, the drafts, the exchange of k
 
 **Tests.** `CostOfFaultsTest.timeWithoutALeaderCountsAsLost`, `StoredLoadTest.loadThatIsDoneAgainCountsAsLost`, and `LoadFaultsTest.readingThatSurvivorsKeepIsNotLostTime`, which also bounds the figure from above. All were seen to fail without the fix.
 
+**The first fix** kept only the latest gap, so a leader that died before the job had recovered hid the outage before it. An independent check found that (`outage-before-a-brief-leader-is-not-lost`). Workers now report the gaps before the last eight terms, and a recovery counts those since the job last ran. `CostOfFaultsTest.outageCountsOnceThoughTheNextLeaderDiesBeforeTheRecovery` was seen to fail without that.
+
 **Limits.** If every worker restarts too, nobody has timed the outage, and it does not count. The figure for a load is an estimate, and a new leader does not know which sections were finished before it.

@@ -10,4 +10,6 @@ An independent check of 356f5e24 took it from this journal, and the simulator co
 
 **Test.** `JobFateTest.crashesUnderEarlierLeadersCountUntilAResume`, which was seen to fail without the fix. It replaces a test that killed the leader in the very instant of every second crash, so that no leader could have counted those. The new one restarts the leader after every crash, and requires exactly three.
 
+**The first fix caused a bug,** which an independent check of it found (`failover-fails-job-for-machines-it-had-left-out`). A new leader counted the attempts, but tried the machines again that they had ruled out, and failed the job there. It now lays the same blame. `JobFateTest.newLeaderDoesWithoutTheMachinesWhoseFailuresItCounts` was seen to fail without that.
+
 **Cost.** A write to the metadata store for each such attempt, and one at the next progress.

@@ -31,7 +31,8 @@ public sealed interface Message {
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
    * @param disk the id of its state directory
    * @param leaving whether it has been given notice, and will soon exit
-   * @param leaderlessMillis from the last word of one leader to the first of the present one; or 0
+   * @param leaderlessMillis for the latest terms, from the last word of the leader before to the
+   *     first of theirs
    */
   record Heartbeat(
       Member worker,
@@ -46,7 +47,7 @@ public sealed interface Message {
       List<ReplicaReport> replicaReports,
       String diskProblem,
       boolean leaving,
-      long leaderlessMillis)
+      Map<Long, Long> leaderlessMillis)
       implements Message {}
 
   /** What the leader knows of a worker's saved files, once it has given notice. */

@@ -138,6 +138,31 @@ class CostOfFaultsTest {
   }
 
   @Test
+  void outageCountsOnceThoughTheNextLeaderDiesBeforeTheRecovery() {
+    Submission job = run(1);
+    Machine controller = cluster.controllers().getFirst();
+    awaitRound(job, 5);
+    controller.kill();
+    world.eventQueue().runFor(20 * SECOND);
+    cluster.start(controller);
+    await(
+        () ->
+            controller.process().orElseThrow().children().stream()
+                .anyMatch(child -> child.job().equals("job")));
+    controller.kill();
+    cluster.start(controller);
+    awaitRound(job, 15);
+    controller.kill();
+    cluster.start(controller);
+    await(() -> job.state() == JobState.DONE);
+
+    assertThat(numbers(job, "recovery", "lost_seconds"))
+        .satisfiesExactly(
+            first -> assertThat(first).isBetween(20.0, 30.0),
+            second -> assertThat(second).isLessThan(10));
+  }
+
+  @Test
   void phasesAddUpThroughAMoveAndANewLeader() {
     Submission job = run(5);
     awaitRound(job, 7);

@@ -669,6 +669,31 @@ class JobFateTest {
   }
 
   @Test
+  void newLeaderDoesWithoutTheMachinesWhoseFailuresItCounts() {
+    start(8);
+    // The driver waits before its first round, so the job makes no progress.
+    run(
+        (_, _) ->
+            _ -> {
+              while (!mayEnd) {
+                world.compute();
+              }
+            });
+    for (int kill = 0; kill < 8; kill++) {
+      world.eventQueue().runFor(10 * SECOND);
+      if (kill == 4) {
+        restartLeader();
+        world.eventQueue().runFor(20 * SECOND);
+      }
+      children(cluster.workers().get(kill % 2))
+          .forEach(child -> child.end(new ProcessExit(ProcessExit.Cause.KILLED, "was killed")));
+    }
+
+    finishes();
+    assertThat(count("fault")).isEqualTo(4);
+  }
+
+  @Test
   void oneReturningWorkerIsTakenInOnALargeCluster() {
     start(24);
     serve();

@@ -3,6 +3,7 @@ package tessera.core.worker;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import tessera.core.rpc.Peers;
 import tessera.core.task.Ticks;
@@ -33,6 +34,7 @@ final class HeartbeatSender {
   private static final int LEADERLESS_TICKS = 10 * Ticks.PER_SECOND;
 
   private static final int HANG_UP_TICKS = 3 * Ticks.PER_SECOND;
+  private static final int REMEMBERED_TERMS = 8;
 
   /** The direct path to one controller. Each number counts ticks. */
   private static final class DirectPath {
@@ -53,7 +55,7 @@ final class HeartbeatSender {
   private long tick;
   private long directedTick;
   private long term;
-  private long leaderlessTicks;
+  private final NavigableMap<Long, Long> leaderlessMillis = new TreeMap<>();
   private long sentTick;
   private boolean sentDirectly;
 
@@ -124,7 +126,11 @@ final class HeartbeatSender {
     route = directive.route();
     heartbeatTicks = directive.heartbeatTicks();
     if (term != 0 && term != directive.version().term()) {
-      leaderlessTicks = tick - directedTick;
+      leaderlessMillis.put(
+          directive.version().term(), (tick - directedTick) * Ticks.LENGTH.toMillis());
+      if (leaderlessMillis.size() > REMEMBERED_TERMS) {
+        leaderlessMillis.pollFirstEntry();
+      }
     }
     term = directive.version().term();
     directedTick = tick;
@@ -143,8 +149,8 @@ final class HeartbeatSender {
   }
 
   /** See {@link Message.Heartbeat}. */
-  long leaderlessMillis() {
-    return leaderlessTicks * Ticks.LENGTH.toMillis();
+  Map<Long, Long> leaderlessMillis() {
+    return new TreeMap<>(leaderlessMillis);
   }
 
   /** Something came straight from a controller. */

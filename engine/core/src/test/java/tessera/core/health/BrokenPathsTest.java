@@ -82,7 +82,7 @@ class BrokenPathsTest {
             List.of(),
             "",
             false,
-            0));
+            Map.of()));
   }
 
   private List<Member> culprits() {

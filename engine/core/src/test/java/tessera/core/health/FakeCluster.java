@@ -107,6 +107,6 @@ public final class FakeCluster {
             List.of(),
             "",
             false,
-            0));
+            Map.of()));
   }
 }

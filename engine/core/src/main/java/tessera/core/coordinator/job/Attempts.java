@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import tessera.core.health.Attempt;
 import tessera.core.health.Decision;
 import tessera.core.health.Fate;
@@ -143,16 +144,20 @@ final class Attempts {
       if (sinceProgress.getLast().mayBeTheJobsFault()) {
         record();
       }
-      retry.pardoned().forEach(health::pardon);
-      boolean small = retry.remedy() == Decision.Remedy.LEAVE_OUT_SMALL_WORKERS;
       Map<String, String> reasons = new LinkedHashMap<>();
       setback.reasons().forEach((worker, reason) -> reasons.put(worker.name(), reason));
-      for (Decision.Blame blame : retry.blamed()) {
-        String reason = reasons.getOrDefault(blame.worker(), setback.cause());
-        health.failedOn(blame, small ? "it has too little memory" : reason);
-      }
+      layBlame(retry, worker -> reasons.getOrDefault(worker, setback.cause()));
     }
     return decision;
+  }
+
+  private void layBlame(Decision.Retry retry, UnaryOperator<String> reasonOfWorker) {
+    retry.pardoned().forEach(health::pardon);
+    boolean small = retry.remedy() == Decision.Remedy.LEAVE_OUT_SMALL_WORKERS;
+    for (Decision.Blame blame : retry.blamed()) {
+      health.failedOn(
+          blame, small ? "it has too little memory" : reasonOfWorker.apply(blame.worker()));
+    }
   }
 
   /** With how far the job had got, since the next leader would take any round for a new one. */
@@ -174,6 +179,10 @@ final class Attempts {
       Attempt old = Wire.decode(Attempt.class, encoded);
       sinceProgress.add(
           new Attempt(clock.now(), old.members(), old.eligible(), old.least(), old.end()));
+      // Or the job would spend its remaining attempts on machines that it had ruled out.
+      if (Fate.decide(sinceProgress, patience()) instanceof Decision.Retry retry) {
+        layBlame(retry, _ -> "the job failed on it under an earlier leader");
+      }
     }
     furthestRound = earlier.round();
     regainedRound = earlier.round();

@@ -4,10 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.core.driver.EventFields;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
 import tessera.core.store.Manifest;
 import tessera.protocol.Event;
 import tessera.protocol.Event.Field;
@@ -25,8 +26,8 @@ final class Downtime {
   private final JobMetadata metadata;
   private @Nullable Interruption interruption;
 
-  /** For how long the cluster had no leader before this one, until that has been counted. */
-  private LongSupplier leaderlessNanos;
+  /** For how long the cluster has had no leader since a term, until that has been counted. */
+  private LongUnaryOperator leaderlessNanos;
 
   /** Whether the job has yet to be ready for its first round. */
   private boolean inFirstLoad;
@@ -34,7 +35,8 @@ final class Downtime {
   final RepeatedLoad load = new RepeatedLoad();
 
   /** The cause says what interrupted the job, if it has run before. */
-  Downtime(Scheduler scheduler, JobMetadata metadata, String cause, LongSupplier leaderlessNanos) {
+  Downtime(
+      Scheduler scheduler, JobMetadata metadata, String cause, LongUnaryOperator leaderlessNanos) {
     this.scheduler = scheduler;
     this.metadata = metadata;
     this.leaderlessNanos = leaderlessNanos;
@@ -70,16 +72,7 @@ final class Downtime {
     return "moving partitions: " + cause;
   }
 
-  /** Its workers have followed this leader, and so have said for how long they had none. */
   void epochBegan() {
-    if (interruption != null) {
-      long nanos = leaderlessNanos.getAsLong();
-      metadata.events.advanceClock(nanos);
-      load.lose(nanos);
-      interruption =
-          new Interruption(interruption.cause, interruption.fault, interruption.sinceNanos - nanos);
-    }
-    leaderlessNanos = () -> 0;
     load.epochBegan(scheduler.nowNanos());
   }
 
@@ -104,7 +97,7 @@ final class Downtime {
   void ended(String slowestWorker) {
     if (interruption != null) {
       long round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
-      long nanos = scheduler.nowNanos() - interruption.sinceNanos;
+      long nanos = scheduler.nowNanos() - interruption.sinceNanos + countTimeWithoutALeader();
       List<Field> fields = new ArrayList<>();
       fields.add(Field.of("from_round", round));
       fields.add(Field.seconds("seconds", nanos));
@@ -122,6 +115,17 @@ final class Downtime {
     }
     interruption = null;
     inFirstLoad = false;
+  }
+
+  /** Returns it. Leaders that did not live to see the job recover have counted none of it. */
+  private long countTimeWithoutALeader() {
+    long lastRan =
+        metadata.events.last(each -> roundOf(each) >= 0).map(Event::serial).orElse(metadata.id);
+    long nanos = leaderlessNanos.applyAsLong(Term.of(lastRan));
+    leaderlessNanos = _ -> 0;
+    metadata.events.advanceClock(nanos);
+    load.lose(nanos);
+    return nanos;
   }
 
   /** The last round that reached its barrier, under any leader. */

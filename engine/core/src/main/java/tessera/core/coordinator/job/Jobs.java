@@ -4,8 +4,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.coordinator.catalog.Catalog;
@@ -89,19 +90,22 @@ public final class Jobs {
    * @param cause what interrupted the job, if it has run before
    */
   public JobRun add(JobMetadata metadata, String cause) {
-    return add(metadata, cause, () -> 0);
+    return add(metadata, cause, _ -> 0);
   }
 
-  /** As the worker saw it that was without a leader for the shortest time; 0 if all are new. */
-  private long leaderlessNanos() {
-    return failureDetector.heartbeats().stream()
-        .filter(each -> each.seen().term() == term.version().term() && each.leaderlessMillis() > 0)
-        .mapToLong(each -> each.leaderlessMillis() * 1_000_000)
-        .min()
-        .orElse(0);
+  /**
+   * Since a term. Each gap is as the worker saw it that was without a leader for the least time.
+   */
+  private long leaderlessNanos(long sinceTerm) {
+    Map<Long, Long> millis = new TreeMap<>();
+    failureDetector.heartbeats().stream()
+        .flatMap(each -> each.leaderlessMillis().entrySet().stream())
+        .filter(gap -> gap.getKey() > sinceTerm)
+        .forEach(gap -> millis.merge(gap.getKey(), gap.getValue(), Math::min));
+    return millis.values().stream().mapToLong(each -> each * 1_000_000).sum();
   }
 
-  private JobRun add(JobMetadata metadata, String cause, LongSupplier leaderlessNanos) {
+  private JobRun add(JobMetadata metadata, String cause, LongUnaryOperator leaderlessNanos) {
     Dataset dataset = store.dataset(metadata.id);
     var completion = new JobCompletion(environment, catalog, storageCleanup, metadata, dataset);
     // Tests make the pages small, so that short histories have some too.
