@@ -42,9 +42,21 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <excludedGroups>jazzer</excludedGroups>
+          <excludedGroups>jazzer,planted</excludedGroups>
         </configuration>
         <executions>
+          <!-- The planted bugs take all cores, so no other class runs beside them. -->
+          <execution>
+            <id>planted</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>planted</groups>
+              <excludedGroups combine.self="override"/>
+              <forkCount>1</forkCount>
+            </configuration>
+          </execution>
           <!-- Jazzer instruments the JVM that it runs in, which would slow every seed. -->
           <execution>
             <id>fuzz</id>

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,9 +29,12 @@ import tessera.simulation.SlowMachinesTest;
 // Simulated time cannot end a loop that never waits.
 @Timeout(value = 600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Execution(ExecutionMode.CONCURRENT)
+@Tag("planted")
 class PlantedBugsTest {
   /** No more than the ordinary test runs. */
   private static final int MOST_SEEDS = 2000;
+
+  private static final int SEEDS_BEFORE_WIDENING = 32;
 
   static final List<PlantedBug> BUGS =
       List.of(
@@ -317,10 +321,7 @@ scheduler.schedule(LENGTH, () -> {
     try (URLClassLoader sabotaged = bug.plant(classes)) {
       Method run = sabotaged.loadClass(Simulation.class.getName()).getMethod("run", long.class);
 
-      OptionalLong seed =
-          LongStream.range(bug.firstSeed(), bug.firstSeed() + mostSeeds(bug))
-              .filter(each -> verdict(run, each).equals(bug.caughtBy()))
-              .findFirst();
+      OptionalLong seed = firstSeedThatCatches(bug, run);
 
       assertThat(seed).as("a seed that breaks " + bug.caughtBy()).isPresent();
       assertThat(Simulation.run(seed.getAsLong()).verdict())
@@ -459,6 +460,21 @@ scheduler.schedule(LENGTH, () -> {
     bug.plant(classes).close();
 
     assertThat(classes.resolve("tessera/core/worker/epoch/QuietRoundVote.class")).exists();
+  }
+
+  /** A long search tries ever more seeds at once, on the cores that shorter ones have left. */
+  private static OptionalLong firstSeedThatCatches(PlantedBug bug, Method run) {
+    OptionalLong found = OptionalLong.empty();
+    for (int tried = 0; tried < mostSeeds(bug) && found.isEmpty(); ) {
+      int end = Math.min(mostSeeds(bug), tried + 1 + tried / SEEDS_BEFORE_WIDENING);
+      found =
+          LongStream.range(bug.firstSeed() + tried, bug.firstSeed() + end)
+              .parallel()
+              .filter(each -> verdict(run, each).equals(bug.caughtBy()))
+              .findFirst();
+      tried = end;
+    }
+    return found;
   }
 
   private static int mostSeeds(PlantedBug bug) {
