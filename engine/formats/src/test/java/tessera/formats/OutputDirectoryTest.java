@@ -167,7 +167,6 @@ class OutputDirectoryTest {
     OutputDirectory output = claim(true);
     Publication failed = prepare(output, "part-00000");
     Path later = Files.writeString(directory.resolve("part-00000"), "later");
-    Files.setLastModifiedTime(directory.resolve("_SUCCESS"), FileTime.fromMillis(0));
 
     assertThat(output.canFinish(failed)).isFalse();
     assertThatThrownBy(() -> output.publish(failed)).hasMessageContaining("was changed");

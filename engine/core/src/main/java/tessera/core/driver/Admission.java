@@ -212,7 +212,7 @@ public record Admission(Environment environment) {
     awaitVolume(_ -> output.requireMounted(job.spec().volumes()), leader);
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
       claims.reacquire(job.output());
-      if (publication.isEmpty()) {
+      if (publication.isEmpty() && !output.holdsOnlyOldFiles()) {
         refuseLaterOutput(
             request, job.output(), OutputFiles.identify(environment.files(), job.output()));
       }

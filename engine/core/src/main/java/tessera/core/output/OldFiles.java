@@ -23,6 +23,7 @@ import tessera.core.spi.FileStore;
  */
 record OldFiles(Optional<Set<String>> recorded, boolean followsOthers, Optional<Marker> marker) {
   private static final String REPLACED = "/_replaces";
+  private static final String VERSIONS = REPLACED + "-versions";
 
   /** Keeps the names of the output among these entries, which the job is going to replace. */
   static void record(OutputDirectory output, List<FileStore.Entry> content) throws IOException {
@@ -31,7 +32,27 @@ record OldFiles(Optional<Set<String>> recorded, boolean followsOthers, Optional<
             .filter(OutputFiles.in(output.files(), output.location()))
             .map(entry -> entry.name() + "\n")
             .collect(Collectors.joining());
+    if (!names.isEmpty()) {
+      String versions = content.stream().map(OldFiles::versionOf).collect(Collectors.joining("\n"));
+      output.files().write(output.staging() + VERSIONS, versions.getBytes(UTF_8));
+    }
     output.files().write(output.staging() + REPLACED, names.getBytes(UTF_8));
+  }
+
+  static boolean areUnchanged(OutputDirectory output) throws IOException {
+    Set<String> recorded =
+        OutputFiles.read(output.files(), output.staging() + VERSIONS)
+            .orElse("")
+            .lines()
+            .collect(Collectors.toSet());
+    return output.files().list(output.location()).stream()
+        .filter(OutputFiles.in(output.files(), output.location()))
+        .map(OldFiles::versionOf)
+        .allMatch(recorded::contains);
+  }
+
+  private static String versionOf(FileStore.Entry entry) {
+    return entry.name() + "/" + entry.version();
   }
 
   /** Without {@code --overwrite} there are none. */

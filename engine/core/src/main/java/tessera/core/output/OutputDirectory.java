@@ -72,7 +72,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   /** The files left of a claim that was partly removed, or was written to after its removal. */
   private static final Pattern LEFTOVER =
       Pattern.compile(
-          "_replaces|(_lease|_plan|_versions|_SUCCESS)-[0-9a-f]+(-\\d+)?|part-\\d{5,}-\\d{1,3}|.+-"
+          "_replaces(-versions)?|(_lease|_plan|_versions|_SUCCESS)-[0-9a-f]+(-\\d+)?|part-\\d{5,}-\\d{1,3}|.+-"
               + EPOCH
               + "(-\\d+)?");
 
@@ -113,6 +113,11 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     if (location.startsWith("/") && files.describe(staging()).isEmpty()) {
       volumes.requireSame(location, files.mounts());
     }
+  }
+
+  /** Whether all output that is here was so when the claim was made. Some may have gone since. */
+  public boolean holdsOnlyOldFiles() throws IOException {
+    return OldFiles.areUnchanged(this);
   }
 
   /** Whether the job may still stage files and prepare to publish them. */
@@ -441,6 +446,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
         // It is gone, unless the store has carried out the request that made it a second time.
         files.delete(bin());
       } else {
+        new PreparedOver(this, publication).settle();
         discardOld(publication);
       }
     }

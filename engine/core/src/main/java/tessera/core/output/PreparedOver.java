@@ -17,8 +17,41 @@ import tessera.core.spi.FileStore;
  * replaces no other that has the same names. Methods block.
  */
 record PreparedOver(OutputDirectory output, Publication publication) {
+  /** A writer that died may have left half of the lines. */
+  private static final String END = "/end\n";
+
   private String file() {
     return output.staging() + "/_over-" + publication.epoch();
+  }
+
+  /** As the output was once no earlier claim could change it. */
+  private String settledFile() {
+    return output.staging() + "/_settled-" + publication.epoch();
+  }
+
+  /** To be called once the earlier claims have been revoked, and before anything is moved. */
+  void settle() throws IOException {
+    FileStore files = output.files();
+    if (!publication.overwrite() || publication.earlierStagings().isEmpty()) {
+      return;
+    }
+    List<FileStore.Entry> present =
+        files.list(output.location()).stream().filter(each -> !each.directory()).toList();
+    if (files.describe(settledFile()).isEmpty() && files.describe(output.bin()).isPresent()) {
+      write(settledFile(), present);
+    }
+  }
+
+  private boolean earlierClaimMayHaveMovedFiles() throws IOException {
+    for (String staging : publication.earlierStagings()) {
+      if (output
+          .files()
+          .describe(output.location() + "/" + staging + "/" + OutputDirectory.BIN)
+          .isEmpty()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Otherwise a file with a new name stops the commit anyway, until it is moved. */
@@ -28,12 +61,16 @@ record PreparedOver(OutputDirectory output, Publication publication) {
 
   void record(List<FileStore.Entry> old) throws IOException {
     if (!old.isEmpty() || replacesLaterFiles()) {
-      String lines =
-          old.stream()
-              .map(each -> each.name() + "/" + each.bytes() + "/" + each.version() + "\n")
-              .collect(Collectors.joining());
-      output.files().write(file(), lines.getBytes(UTF_8));
+      write(file(), old);
     }
+  }
+
+  private void write(String file, List<FileStore.Entry> old) throws IOException {
+    String lines =
+        old.stream()
+            .map(each -> each.name() + "/" + each.bytes() + "/" + each.version() + "\n")
+            .collect(Collectors.joining());
+    output.files().write(file, (lines + END).getBytes(UTF_8));
   }
 
   /**
@@ -44,7 +81,11 @@ record PreparedOver(OutputDirectory output, Publication publication) {
   boolean isReplaced(boolean byVersion) throws IOException {
     FileStore files = output.files();
     Map<String, String> recorded = new HashMap<>();
-    Optional<String> lines = OutputFiles.read(files, file());
+    Optional<String> settled =
+        publication.earlierStagings().isEmpty()
+            ? Optional.empty()
+            : OutputFiles.read(files, settledFile()).filter(text -> text.endsWith(END));
+    Optional<String> lines = settled.isPresent() ? settled : OutputFiles.read(files, file());
     lines
         .orElse("")
         .lines()
@@ -74,7 +115,7 @@ record PreparedOver(OutputDirectory output, Publication publication) {
     Set<FileStore.Entry> left = Set.copyOf(files.list(output.location()));
     List<String> written =
         other.stream().filter(left::contains).map(FileStore.Entry::name).toList();
-    if (publication.earlierStagings().isEmpty()) {
+    if (settled.isPresent() || !earlierClaimMayHaveMovedFiles()) {
       return !written.isEmpty();
     }
     // The job of an earlier claim may have committed meanwhile, or have begun to.
