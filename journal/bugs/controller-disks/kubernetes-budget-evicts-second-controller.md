@@ -7,6 +7,7 @@ Date: 2027-01-06. Status: fixed.
 **Cause.** A controller was ready as soon as its port was open, and a disruption budget ignores `minReadySeconds`. At a new address it took up to 24 s to vote.
 
 **Fix.** The readiness probe asks `/health/ready`, which answers 200 only while that controller votes. The first fix only delayed the probe by 90 s, so one that took longer still counted as ready.
+That delay stays, as a margin for an emptied controller to fetch its jars, which the probe does not check.
 
 **Tests.** `ReadinessIT`, and `KubernetesManifestTest.controllerIsReadyOnlyWhileItVotes`. Neither was run without the fix, and no real Kubernetes was run.
 

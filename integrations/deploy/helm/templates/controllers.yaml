@@ -73,6 +73,8 @@ spec:
             httpGet: { path: /health/ready, port: dashboard }
             timeoutSeconds: 10
             periodSeconds: 2
+            # One with an empty disk votes before it has fetched the jobs' jars.
+            initialDelaySeconds: 90
           resources:
             requests: { cpu: {{ quote $own.cpu }}, memory: "{{ int $own.memoryMi }}Mi" }
             limits: { memory: "{{ int $own.memoryMi }}Mi" }

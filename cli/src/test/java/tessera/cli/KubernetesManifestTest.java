@@ -18,6 +18,7 @@ class KubernetesManifestTest {
   void controllerIsReadyOnlyWhileItVotes() {
     assertThat(Path.of("../integrations/deploy/helm/templates/controllers.yaml"))
         .content()
+        .contains("initialDelaySeconds: 90")
         .containsPattern("readinessProbe:\\s+httpGet: \\{ path: /health/ready, port: dashboard }");
   }
 }
