@@ -19,6 +19,6 @@ Only the last was built.
 | Record it in a file beside the manifest | Kept graphs and serving jobs would each need their own copy |
 | **Record it with the saved names, and apply it to all that is read** | Chosen. Saved, kept and served graphs share that record |
 
-The mark is one byte after a part's names, so graphs without it keep their bytes. The driver sends it with the scan's command and the dictionary's layout, and no worker looks for it.
+The mark is one byte after a part's names, so graphs without it keep their bytes. The driver sends it with the scan's command and the dictionary's layout, and no worker looks for it. Another value of that byte marks [a graph of hosts](../bugs/input/graph-of-hosts-takes-pages.md).
 
 `graph load` refuses two records for one vertex. With normalizing, a file with `a/` and `a/#top` would have failed, where the second was once left out. So among rivals only the graph's own spelling counts.

@@ -20,6 +20,8 @@ from ._arrow import require
 # In the future, so that nothing which clears away old files takes one that is in use.
 _MODIFIED = 2**31 - 2
 
+_NAME_OF_IDS = r"(?i:(.*[\W_]|[uv])?id|(page|node|vertex|ur[il]|host|domain|site|doc|user|item|src|dst|source|target)(id)?)s?|.*[a-z]I[dD]s?"
+
 
 def is_frame(value: Any) -> bool:
     """A frame, series or index of pandas, anything that Arrow can stream, or a dict of columns."""
@@ -75,7 +77,7 @@ def require_clear_ids(frame: Any) -> None:
     if not hasattr(frame, "rename_axis") or frame.shape[1:] != (1,) or any(frame.index.names):
         return
     column = table_of(frame).schema[0]
-    is_named = re.fullmatch(r"(?i)(.*id|page|node|vertex|url|src|dst|source|target|weight)s?", column.name)
+    is_named = re.fullmatch(_NAME_OF_IDS, column.name)
     if holds_numbers(column) and not is_named and not frame.index.equals(require("pandas").RangeIndex(len(frame))):
         raise ValueError(f'the ids may be in the column {column.name} or in the index; name that column id, or give frame.index')
 

@@ -81,7 +81,10 @@ class FrameTest(OnCluster):
         graph.add_columns(frame, columns=["id", 2026, 2027], into=["A", "a"])
         self.assertEqual(graph.to_pandas().set_index("id").loc[2].to_dict(), {"A": 5, "a": 7})
         self.assertEqual(graph.top("A", 0), [])
-        self.assertRaisesRegex(ValueError, "index", graph.change, removed=pandas.DataFrame({"reports": [2]}, index=[1]))
+        for name in "reports", "invalid", "paid", "weight":
+            self.assertRaisesRegex(ValueError, "index", graph.change, removed=pandas.DataFrame({name: [2]}, index=[1]))
+        for name in "host", "user", "docid", "product_id", "productId":
+            tessera._staging.require_clear_ids(pandas.DataFrame({name: [2]}, index=[1]))
         best = graph.top("A", 1)
         for seeds in best, best.to_pandas()[["id"]]:
             graph.pagerank(seeds=seeds, publish="odd-ranks")

@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Test.** Five rows of `AskedForTest.theChangesOfALaterDayReplaceThoseOfAnEarlier`, seen to fail without the fix.
 
-**Cost.** One batch that is partitioned by some other date is now several. That matters only if a page has rows in more than one.
+**Cost.** One batch that is partitioned by some other date, and has no day in its path, is now several. That matters only if a page has rows in more than one.

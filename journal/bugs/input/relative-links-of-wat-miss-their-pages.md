@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Test.** `PagesWithoutLinksTest.relativeLinksOfWatKeepTheirSpelling`, seen to fail without the fix.
 
-**Cost.** A relative link with a space keeps it, as an absolute one does, and then needs `--normalize` or an output that holds spaces. Resolving uses regular expressions; it was not timed.
+**Cost.** Resolving uses regular expressions; it was not timed.

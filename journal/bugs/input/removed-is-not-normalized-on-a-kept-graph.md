@@ -6,8 +6,8 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** The option belonged to one job, and the graph did not record it.
 
-**Fix.** The saved names record it, and later loads and lookups apply it ([the decision](../../decisions/normalized-graphs.md)). On other graphs the option is accepted with `--removed` or `--vertices`.
+**Fix.** The saved names record it, and later loads and lookups apply it ([the decision](../../decisions/normalized-graphs.md)). Accepting the option on other graphs [was undone](normalize-on-a-raw-graph-removes-another-page.md).
 
-**Test.** `KeptGraphsTest`: `normalizedGraphTakesAnySpellingOfItsPages`, `removedPagesOfAnotherGraphAreNormalizedOnlyOnRequest` and `loadedValueGoesToThePageOfAnySpellingAndTheNormalOneWins`, seen to fail without the fix.
+**Test.** `KeptGraphsTest`: `normalizedGraphTakesAnySpellingOfItsPages` and `loadedValueGoesToThePageOfAnySpellingAndTheNormalOneWins`, seen to fail without the fix.
 
 **Cost.** Changes to such a graph can no longer add ids that are not URLs. Release 0.2.0 cannot read it. `graph load` takes one more pass over the vertices.

@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Test.** `ColumnBindingTest.nullTestOfTheListItselfIsOneOfTheRecord` and `LinkRulesTest.recordWhoseNullListFailsTheConditionSupersedesNothing`, seen to fail without the fix.
 
-**Cost.** With such a condition, the first pass of `--latest-by` reads the links of Parquet too. To drop null elements, write `outlinks <> ''`. A list of structs is still refused there.
+**Cost.** With such a condition, the first pass of `--latest-by` reads the links of Parquet too. A list of structs is still refused there.

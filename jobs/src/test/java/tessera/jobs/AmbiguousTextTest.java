@@ -193,6 +193,44 @@ class AmbiguousTextTest {
     assertThat(rank("links --columns 1,2").byKey()).containsOnlyKeys("1", "2", "3", "4");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"|", ";", ","})
+  void titlesAfterTwoUrlsMayHoldTheSeparator(String separator) {
+    String text = "a://1|a://2|Home page\na://2|a://3|News | Sport | A site\na://3|a://1|A | B\n";
+    tester.file("links", text.replace("|", separator));
+
+    assertThat(rank("links --ids text --columns 0,1").byKey())
+        .containsOnlyKeys("a://1", "a://2", "a://3");
+  }
+
+  @Test
+  void wholeNumberOfJsonIsOneTextIdInAnySpelling() {
+    tester.file(
+        "links.jsonl",
+        """
+        {"src":1,"dst":2.0}
+        {"src":2,"dst":1e1}
+        {"src":10,"dst":"3.0"}
+        {"src":2101.10,"dst":1e999999999}
+        """);
+
+    assertThat(rank("links.jsonl --ids text").byKey())
+        .containsOnlyKeys("1", "2", "10", "3.0", "2101.10", "1e999999999");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"doc_id\":1,\"page\":0.5",
+        "\"site\":1,\"pages\":0.5",
+        "\"rank\":0.5,\"page\":1"
+      })
+  void valuesThatAreNamedLikeIdsDisplaceNoIds(String members) {
+    tester.file("links", "1 2\n").file("start.jsonl", "{" + members + "}\n");
+
+    assertThat(rank("links --start start.jsonl").byKey()).isEqualTo(rank("links").byKey());
+  }
+
   @Test
   void partOfTsvOutputHasNoComments() {
     tester.file("out/part-00000.tsv", "#top\ta\na\tb\n");

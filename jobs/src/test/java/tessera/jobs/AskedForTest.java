@@ -193,6 +193,15 @@ class AskedForTest {
         "hour=23/dt=2027-01-04/a hour=1/dt=2027-01-05/a changes",
         "day=31/month=1/year=2027/a day=1/month=2/year=2027/a changes",
         "crawl=1/day=7/a crawl=2/day=1/a changes",
+        "2026-12/week=53/2026-12-31/a 2027-01/week=1/2027-01-04/a changes",
+        "date=2026-12-31/week=53/a date=2027-01-04/week=1/a changes",
+        "year=2027/week=53/dt=2027-01-01/a year=2027/week=1/dt=2027-01-04/a changes",
+        "month=12/2026-12-31/a month=01/2027-01-04/a changes",
+        "2026/month=12/a 2027/month=01/a changes",
+        "day=3/seen=2026-11-20/a day=4/seen=2026-03-01/a changes",
+        "year=2027/month=1/pt=20270104/a year=2027/month=1/pt=20270105/a changes",
+        "pt=20270104/hour=23/a pt=20270105/hour=1/a changes",
+        "batch=1/pt=20270104/a batch=2/pt=20270105/a changes",
         "night1 night2 changes/night?"
       })
   void theChangesOfALaterDayReplaceThoseOfAnEarlier(String earlier, String later, String path) {
@@ -221,6 +230,10 @@ class AskedForTest {
         "part-2027-01-04-9 part-2027-01-04-10 changes",
         "part-00000-20270104T100001.txt part-00001-20270104T100003.txt changes",
         "links_20270104_0000_part_00 links_20270104_0001_part_00 changes",
+        "day=2027-01-04/seen=2026-03-01/a day=2027-01-04/seen=2026-11-20/a changes",
+        "2027-01-04/tld=de/seen=2026-03-01/a 2027-01-04/tld=de/seen=2026-11-20/a changes",
+        "2027/01/04/seen=2026-03-01/a 2027/01/04/seen=2026-11-20/a changes",
+        "seen=2026-03-01/day=2027-01-04/a seen=2026-11-20/day=2027-01-04/a changes",
         "a b changes"
       })
   void thePartsOfOneBatchOfChangesAddUp(String one, String other, String path) {
@@ -245,6 +258,8 @@ class AskedForTest {
         "2027-W01 2027-W02 changes/*",
         "links-1799020800 links-1799107200 changes/*",
         "2027-01-04_0000 2027-01-04_0001 changes",
+        "batch=1/expires=2027-06-01/a batch=2/expires=2027-02-01/a changes",
+        "batch=1/expires=2027-06-01/a batch=1/expires=2027-02-01/a changes",
         "day=1/a late changes"
       })
   void changesWhoseOrderIsNotClearAreRefused(String one, String other, String path) {

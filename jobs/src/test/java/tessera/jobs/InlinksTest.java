@@ -3,6 +3,8 @@ package tessera.jobs;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.util.Comparator;
@@ -10,6 +12,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,6 +69,20 @@ class InlinksTest {
         };
 
     assertThat(tester.run(() -> reader).lines()).containsExactly("30000", "30000");
+  }
+
+  @Test
+  @Tag("known-bug")
+  void longSourcesDoNotFailThePublishingAtTheEnd() {
+    String site = "https://a.example/" + "p".repeat(15_000);
+    String links =
+        IntStream.range(0, 300).mapToObj(page -> site + page + " hub\n").collect(joining());
+    tester.crashRuns(0).file("web", links);
+    tester.published("inlinks", Inlinks::new, "--input=web", "--ids=text", "--top=300");
+    Throwable failure = catchThrowable(() -> run("links"));
+
+    assertThrows(AssertionError.class, () -> assertThat(failure).isNull());
+    assertThat(failure).hasMessageContainingAll("hub", "a row at most");
   }
 
   @Test

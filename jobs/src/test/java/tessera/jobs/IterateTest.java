@@ -56,6 +56,19 @@ class IterateTest {
     return tester.run(Iterate::new, words.toArray(String[]::new));
   }
 
+  @Test
+  void nullIsNotTrue() {
+    tester.crashRuns(0);
+    JobResult result =
+        run(
+            "--state a=if(null, 1, 2) + (null and 1) + (null or 0) + if(sqrt(-1 - out_degree), 10, 20)",
+            "--send 1",
+            "--update a=a",
+            "--rounds 1");
+
+    assertThat(column(result, 1)).containsOnly(22);
+  }
+
   private static double[] column(JobResult result, int column) {
     double[] values = new double[VERTICES];
     assertThat(result.lines()).hasSize(VERTICES);

@@ -330,6 +330,45 @@ class LinkRulesTest {
         .hasMessageContaining("the list \"links\"");
   }
 
+  @Test
+  void changesWhoseSingleTargetHasAnotherNameWipeNoLinks() {
+    tester.file("base.jsonl", "{\"src\":1,\"dst\":2}\n").file("failed.jsonl", "{\"src\":1}\n");
+    tester.file("renamed.jsonl", "{\"src\":1,\"to\":3}\n");
+    String options = "--input=base.jsonl --columns=src,dst --changes=";
+
+    assertThat(rank(options + "failed.jsonl").byKey()).containsOnlyKeys("1");
+    assertThatThrownBy(() -> rank(options + "renamed.jsonl"))
+        .hasMessageContaining("the member \"to\"");
+  }
+
+  @Test
+  void changesThatLackTheColumnOfAConditionAreNotDroppedWhole() {
+    tester.file("base.jsonl", "{\"id\":1,\"out\":[2],\"status\":200}\n");
+    tester.file("night.jsonl", "{\"id\":1,\"out\":[3],\"code\":200}\n");
+    tester.file("failed.jsonl", "{\"id\":1}\n");
+    String options = "--columns=id,out --where=%s=200 --input=%s.jsonl --changes=%s.jsonl";
+
+    assertThat(rank(options.formatted("status", "base", "failed")).byKey()).containsKey("2");
+    assertThat(rank(options.formatted("coalesce(status,0)", "base", "night")).byKey())
+        .containsKey("2");
+    assertThat(rank(options.formatted("coalesce(status,200)", "base", "night")).byKey())
+        .containsKey("3");
+    assertThatThrownBy(() -> rank(options.formatted("status", "base", "night")))
+        .hasMessageContainingAll("night.jsonl", "\"status\"");
+    assertThatThrownBy(() -> rank(options.formatted("status", "night", "base")))
+        .hasMessageContainingAll("night.jsonl", "\"status\"");
+  }
+
+  @Test
+  void testThatTheListIsNotNullDropsItsNullElementsToo() {
+    tester.file("log.jsonl", "{\"id\":1,\"out\":[2,null]}\n{\"id\":3,\"out\":null}\n");
+    JobResult result =
+        tester.run(
+            PageRank::new, "--input=log.jsonl", "--columns=id,out", "--where=out IS NOT NULL");
+
+    assertThat(result.byKey()).containsOnlyKeys("1", "2");
+  }
+
   private void save(String... options) {
     JobResult saved = tester.run(Import::new, options);
     saved.fileNames().forEach(file -> tester.file("graph/" + file, saved.file(file)));

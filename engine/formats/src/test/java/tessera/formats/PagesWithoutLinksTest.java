@@ -67,12 +67,17 @@ class PagesWithoutLinksTest {
         {"Envelope":{"WARC-Header-Metadata":{"WARC-Type":"response","WARC-Target-URI":"http://A.com/%7ea/b?q=/"},
         "Payload-Metadata":{"HTTP-Response-Metadata":{"HTML-Metadata":{"Links":[
         {"path":"A@/href","url":"/caf%c3%a9/"},{"path":"A@/href","url":"./x/../y|z#top"},
+        {"path":"A@/href","url":"/a b/\\u00e9?c d"},{"path":"A@/href","url":"//\\u00e9.com/\\u00e9"},
         {"path":"A@/href","url":"//b.com"},{"path":"A@/href","url":"?r=/../"}]}}}}}""";
 
     assertThat(Read.graph(wat(json), "--columns=url,outlinks"))
         .contains(
+            "http://A.com/a%20b/%C3%A9?c%20d",
+            "http://é.com/%C3%A9",
             "http://A.com/caf%c3%a9/",
-            "http://A.com/%7ea/y|z", "http://b.com/", "http://A.com/%7ea/b?r=/../");
+            "http://A.com/%7ea/y|z",
+            "http://b.com/",
+            "http://A.com/%7ea/b?r=/../");
   }
 
   private Path wat(String json) throws IOException {

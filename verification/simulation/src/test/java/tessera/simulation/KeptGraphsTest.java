@@ -170,6 +170,21 @@ class KeptGraphsTest {
   }
 
   @Test
+  void graphOfHostsTakesChangesOfHostsButNotOfPages() {
+    graphs.write("log", "http://a.com/1 http://b.com/1\n");
+    graphs.write("of-hosts", "b.com c.com\n");
+    graphs.write("pages.jsonl", "{\"src\":\"http://a.com/1\",\"dst\":\"http://c.com/\"}\n");
+    graphs.run("import --input log --ids text --keep web");
+    graphs.run("import --graph web --by host --keep hosts");
+    graphs.run("import --graph hosts --changes of-hosts");
+
+    assertThat(graphs.outputOf("pagerank --graph hosts")).hasSize(3);
+    assertThat(failureOf("import --graph hosts --changes log")).contains("hosts or domains");
+    assertThat(failureOf("import --graph hosts --changes pages.jsonl"))
+        .contains("hosts or domains");
+  }
+
+  @Test
   void graphOfHostsIsBuiltFromTheStoredRowsAndCanBeKept() {
     keep(true);
     Map<String, String> expected = graphs.outputOf("pagerank --by host" + files);
@@ -434,13 +449,25 @@ class KeptGraphsTest {
   }
 
   @Test
-  void removedPagesOfAnotherGraphAreNormalizedOnlyOnRequest() {
+  void removedIdThatIsNoUrlMatchesNothingInANormalizedGraph() {
+    graphs.write("log", "http://a/ http://b/\nhttp://b/ http://c/\n");
+    graphs.write("list", "dns:a\nHTTP://A\n");
+    graphs.run("import --input log --normalize --keep web");
+
+    for (String graph : List.of("--graph web", "--input log --normalize")) {
+      assertThat(graphs.outputOf("pagerank --removed list " + graph))
+          .containsOnlyKeys("http://b/", "http://c/");
+    }
+  }
+
+  @Test
+  void removedPagesOfAnotherGraphAreNotNormalized() {
     graphs.write("log", "http://a/ http://b/\nhttp://b/ http://c/\n");
     graphs.write("list", "HTTP://A\n");
     graphs.run("import --input log --ids text --keep web");
 
     assertThat(graphs.outputOf("pagerank --graph web --removed list")).hasSize(3);
-    assertThat(graphs.outputOf("pagerank --graph web --removed list --normalize")).hasSize(2);
+    assertThat(failureOf("import --graph web --removed list --normalize")).contains("--normalize");
   }
 
   @Test

@@ -188,7 +188,7 @@ record ColumnChoice(
       if (names.stream()
           .allMatch(name -> fits ? schema.stores(name) : schema.find(name).isPresent())) {
         return schema.resolve(names);
-      } else if (fits && names.size() == 2 && namesIds(1) && !namesIds(0) && !rules.isEarlier()) {
+      } else if (fits && names.size() == 2 && hasIdsInSecond() && !rules.isEarlier()) {
         // pandas writes an index after the columns.
         return List.of(1, 0);
       } else if (fits) {
@@ -232,6 +232,15 @@ record ColumnChoice(
     throw refusal(
         "its index \"id\" counts the rows, and \"%s\" may hold the ids; write the frame with the ids in a column named id"
             .formatted(schema.nameOf((named.isEmpty() ? rivals : named).getFirst())));
+  }
+
+  /** A plural, such as {@code pages}, is a count. */
+  private boolean hasIdsInSecond() {
+    return namesIds(1)
+        && !schema.nameOf(1).matches("(?i).*s")
+        && (schema.format() != Schema.Format.PARQUET || mayHoldIds(1) || !mayHoldIds(0))
+        && !namesIds(0)
+        && !schema.nameOf(0).matches("(?i).*_id");
   }
 
   private boolean namesIds(int column) {

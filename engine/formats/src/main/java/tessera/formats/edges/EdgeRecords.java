@@ -664,6 +664,7 @@ abstract sealed class EdgeRecords implements RecordSink {
               hindsight.redirects(),
               written ? options.outputFormat() : Output.Format.BINARY,
               sink);
+      edges.onlyLooksUp = !written;
     }
 
     @Override

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ import tessera.api.BadInputException;
 import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.Term;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.InputKind;
 import tessera.formats.records.Printable;
@@ -49,8 +53,7 @@ public record EdgeSurvey(
    * here.
    */
   public void run(List<Split> splits, Consumer<String> notes) throws IOException {
-    List<Split> files =
-        splits.stream().filter(split -> !Recipes.isRecipe(split.location())).toList();
+    List<Split> files = filesAmong(splits);
     if (files.isEmpty()
         || (kindOf(files.getFirst()) == InputKind.PARQUET
             && !hasOptionalColumns(files.getFirst()))) {
@@ -79,16 +82,98 @@ public record EdgeSurvey(
     }
   }
 
-  /** Throws if a batch of JSON has its links under another name, so that all would be null. */
-  public void refuseRenamedLinks(List<Split> batch) throws IOException {
-    List<Split> files =
-        batch.stream().filter(split -> !Recipes.isRecipe(split.location())).toList();
-    if (!files.isEmpty()
-        && !files.getFirst().settings().columns().isEmpty()
-        && kindOf(files.getFirst()) == InputKind.JSON) {
-      String target = files.getFirst().settings().columns().get(1);
-      TableCheck.refuseOtherList(records, files, target, new Sample().sinkFor(files.getFirst()));
+  /**
+   * Throws if a batch of JSON has its links under another name, so that all would be null.
+   *
+   * @param all the links of the job, which show whether the targets are lists
+   */
+  public void refuseRenamedLinks(List<Split> batch, List<Split> all) throws IOException {
+    List<Split> files = filesAmong(batch);
+    if (files.isEmpty()
+        || files.getFirst().settings().columns().isEmpty()
+        || kindOf(files.getFirst()) != InputKind.JSON) {
+      return;
     }
+    List<String> read = namedColumns(files);
+    String target = read.get(1);
+    RecordSink reader = new Sample().sinkFor(files.getFirst());
+    Predicate<Schema.Field> isList = field -> !field.list().isEmpty();
+    Predicate<Schema.Field> isUnread =
+        field -> field.origin() == Schema.Origin.FILE && read.stream().noneMatch(field::encloses);
+    Optional<Schema.Field> other =
+        TableCheck.inPlaceOf(records, files, target, isList.or(isUnread), reader);
+    if (other.isPresent()
+        && !TableCheck.listOf(records, filesAmong(all), target, reader).equals(Optional.of(""))) {
+      other = TableCheck.inPlaceOf(records, files, target, isList, reader);
+    }
+    if (other.isPresent()) {
+      throw new BadInputException(
+          "%s: no file of its batch has the column \"%s\", so its pages would have no links; rename the %s \"%s\" if that holds them, or else give one record the column as null"
+              .formatted(
+                  files.getFirst().location(),
+                  target,
+                  isList.test(other.get()) ? "list" : "member",
+                  Printable.of(other.get().name())));
+    }
+  }
+
+  /** Throws if {@code --where} is null for all the links of a path, because they lack a column. */
+  public void requireColumnsOfCondition(List<Split> path) throws IOException {
+    List<Split> files = filesAmong(path);
+    Optional<Expression> where = options.links().reading().where();
+    if (files.isEmpty() || where.isEmpty()) {
+      return;
+    }
+    Optional<TableCheck.Absence> absence =
+        TableCheck.absent(
+            records, files, namedColumns(files), new Sample().sinkFor(files.getFirst()));
+    List<String> absent = absence.map(TableCheck.Absence::columns).orElse(List.of());
+    if (absence.isEmpty()
+        || files.getFirst().settings().columns().stream().limit(2).anyMatch(absent::contains)) {
+      return;
+    }
+    Optional<String> cause = Optional.empty();
+    for (Expression part : where.get().conjuncts().toList()) {
+      if (part.columns().allMatch(absent::contains)) {
+        Object value = Term.of(part, _ -> _ -> null).at(0);
+        if (Term.is(false, value)) {
+          return;
+        }
+        cause = value == null ? cause.or(() -> part.columns().findFirst()) : cause;
+      }
+    }
+    if (cause.isPresent()) {
+      Schema first = absence.get().first();
+      throw new BadInputException(
+          "%s: no file of its path has the column \"%s\", so --where would drop all their links; this one has %s; say what holds without it, with coalesce or IS NULL"
+              .formatted(first.location(), cause.get(), first));
+    }
+  }
+
+  /** Throws if a batch begins with a page's URL. */
+  public void refusePages(List<Split> batch) throws IOException {
+    Sample sample = new Sample();
+    sample.readsAnyFormat = true;
+    for (Split split : filesAmong(batch)) {
+      records.sample(List.of(split), sample.sinkFor(split));
+      if (sample.firstSource.contains("://")) {
+        throw new BadInputException(
+            "%s: %s is a page, but the graph is one of hosts or domains; change the graph of pages, and import that with --by again"
+                .formatted(split.location(), Printable.of(sample.firstSource)));
+      } else if (sample.hasRecord) {
+        return;
+      }
+    }
+  }
+
+  private static List<Split> filesAmong(List<Split> splits) {
+    return splits.stream().filter(split -> !Recipes.isRecipe(split.location())).toList();
+  }
+
+  private List<String> namedColumns(List<Split> files) {
+    return Stream.concat(
+            files.getFirst().settings().columns().stream(), options.filterColumns().stream())
+        .toList();
   }
 
   private boolean hasOptionalColumns(Split split) {
@@ -96,12 +181,10 @@ public record EdgeSurvey(
   }
 
   private void requireColumns(List<Split> files, Schema first) throws IOException {
-    List<String> named =
-        Stream.concat(
-                files.getFirst().settings().columns().stream(), options.filterColumns().stream())
-            .toList();
     List<String> unseen =
-        named.stream().filter(name -> first.find(name).stream().anyMatch(first::isAbsent)).toList();
+        namedColumns(files).stream()
+            .filter(name -> first.find(name).stream().anyMatch(first::isAbsent))
+            .toList();
     TableCheck.requireColumns(records, files, unseen, new Sample().sinkFor(files.getFirst()));
   }
 
@@ -122,10 +205,14 @@ public record EdgeSurvey(
     }
   }
 
-  /** The first batch of a file of text. Other formats are not read beyond their columns. */
+  /**
+   * The first batch of a file of text. Other formats are read beyond their columns only on request.
+   */
   private final class Sample {
     @Nullable ColumnChoice choice;
     boolean untilTarget;
+    boolean readsAnyFormat;
+    String firstSource = "";
     boolean hasRecord;
     boolean hasTarget;
     private final List<String> sources = new ArrayList<>();
@@ -142,7 +229,7 @@ public record EdgeSurvey(
       sink.chosen =
           chosen -> {
             choice = chosen;
-            if (chosen.schema().isTyped()) {
+            if (chosen.schema().isTyped() && !readsAnyFormat) {
               throw new RecordSink.EndOfSample();
             }
           };
@@ -166,6 +253,9 @@ public record EdgeSurvey(
     }
 
     private void take(TextEdges edges) {
+      if (edges.count() > 0) {
+        firstSource = text(edges, edges.sourceStarts[0], edges.sourceEnds[0]);
+      }
       for (int i = 0; i < edges.count(); i++) {
         if (edges.hasTarget(i)) {
           hasTarget = true;

@@ -52,8 +52,14 @@ final class RecordRules {
       }
       Expression bound =
           condition.columns().anyMatch(this::mayBeTheList) ? withNullList(condition) : condition;
-      (bound.columns().anyMatch(this::isInList) ? ofLink : ofRecord)
-          .add(Term.of(bound, name -> name.equals(NULL_LIST) ? this::hasNullList : column(name)));
+      boolean isOfLinks = bound.columns().anyMatch(this::isInList);
+      if (!isOfLinks) {
+        ofRecord.add(
+            Term.of(bound, name -> name.equals(NULL_LIST) ? this::hasNullList : column(name)));
+      }
+      if (isOfLinks || bound.columns().anyMatch(NULL_LIST::equals)) {
+        ofLink.add(Term.of(condition, this::column));
+      }
     }
     if (rules.latestBy().filter(this::isInList).isPresent()) {
       throw new BadInputException(

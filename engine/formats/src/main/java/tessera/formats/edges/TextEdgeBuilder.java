@@ -28,6 +28,9 @@ final class TextEdgeBuilder {
   /** Whether the ids that are given are known to be printable ASCII, which any output holds. */
   boolean printable;
 
+  /** Whether ids are only looked up, so that one without a normal form just matches nothing. */
+  boolean onlyLooksUp;
+
   private final boolean normalizes;
   private final @Nullable Redirects redirects;
 
@@ -158,7 +161,7 @@ final class TextEdgeBuilder {
       return true;
     }
     given.set(text, start, end - start);
-    if (normalizes && !NormalUrls.normalize(given)) {
+    if (normalizes && !NormalUrls.normalize(given) && !onlyLooksUp) {
       return false;
     }
     followed = redirects != null && redirects.follow(given);

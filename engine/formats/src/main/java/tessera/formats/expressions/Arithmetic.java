@@ -9,11 +9,16 @@ import java.util.function.DoubleBinaryOperator;
 public final class Arithmetic {
   private Arithmetic() {}
 
+  /** As in SQL, null is not true. */
+  public static boolean isTrue(double condition) {
+    return Math.abs(condition) > 0;
+  }
+
   /** For an operator of one or two numbers. The former ignores its second argument. */
   public static DoubleBinaryOperator of(Operator operator) {
     return switch (operator) {
-      case AND -> (a, b) -> a != 0 && b != 0 ? 1 : 0;
-      case OR -> (a, b) -> a != 0 || b != 0 ? 1 : 0;
+      case AND -> (a, b) -> isTrue(a) && isTrue(b) ? 1 : 0;
+      case OR -> (a, b) -> isTrue(a) || isTrue(b) ? 1 : 0;
       case NOT -> (a, _) -> a == 0 ? 1 : 0;
       case IS_NULL -> (a, _) -> Double.isNaN(a) ? 1 : 0;
       case EQUAL -> (a, b) -> a == b ? 1 : 0;

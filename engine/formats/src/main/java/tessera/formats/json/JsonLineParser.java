@@ -62,6 +62,8 @@ final class JsonLineParser implements LineParser {
     /** Unlike {@link #inList}, false for a null in place of the list. */
     boolean hasList;
 
+    boolean isTextId;
+
     /** Whether no line so far has shown if it is a list. */
     boolean isOpen;
 
@@ -125,6 +127,7 @@ final class JsonLineParser implements LineParser {
     for (int at = 0; at < columns.length; at++) {
       Schema.Field field = table.schema().field(selected.get(at));
       columns[at] = new Values();
+      columns[at].isTextId = at < selection.textColumns();
       columns[at].isOpen = !explodes && field.list().isEmpty() && !isScalar(at);
       types.add(!explodes && field.type().isList() ? field.type() : ValueType.TEXT);
       if (field.origin() != Schema.Origin.DIRECTORY) {
@@ -226,7 +229,7 @@ final class JsonLineParser implements LineParser {
       throw new BadRecordException(
           "a value, and not an object (name its member, as in outlinks.url)");
     } else if (member.values != null) {
-      int start = token == JsonToken.VALUE_NULL ? NULL : append(json);
+      int start = token == JsonToken.VALUE_NULL ? NULL : append(json, member.values.isTextId);
       member.values.inList = element >= 0;
       member.values.set(Math.max(element, 0), start, textBytes, token != JsonToken.VALUE_STRING);
     } else if (token != JsonToken.VALUE_NULL) {
@@ -316,10 +319,15 @@ final class JsonLineParser implements LineParser {
   }
 
   /** Returns where the value starts. */
-  private int append(JsonParser json) throws IOException {
-    char[] characters = json.getTextCharacters();
-    int offset = json.getTextOffset();
-    int length = json.getTextLength();
+  private int append(JsonParser json, boolean isTextId) throws IOException {
+    // As in Parquet, a whole number is the same id whatever its type.
+    boolean respelt = isTextId && isWholeFloat(json);
+    char[] characters =
+        respelt
+            ? Long.toString((long) json.getDoubleValue()).toCharArray()
+            : json.getTextCharacters();
+    int offset = respelt ? 0 : json.getTextOffset();
+    int length = respelt ? characters.length : json.getTextLength();
     int start = textBytes;
     if (start + 3 * length > text.length) {
       text = Arrays.copyOf(text, 2 * (start + 3 * length));
@@ -336,6 +344,13 @@ final class JsonLineParser implements LineParser {
       textBytes = start + encoded.length;
     }
     return start;
+  }
+
+  /** A larger float may have lost digits. */
+  private static boolean isWholeFloat(JsonParser json) throws IOException {
+    return json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT
+        && json.getDecimalValue().stripTrailingZeros().scale() <= 0
+        && Math.abs(json.getDoubleValue()) < 0x1p53;
   }
 
   private void addRecords(byte[] lines, int start, int end, long position) {

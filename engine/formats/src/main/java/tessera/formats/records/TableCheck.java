@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +14,9 @@ import tessera.core.input.Split;
 
 /** Looks at an input as one table, before it is loaded. */
 public final class TableCheck {
+  /** Columns that no file has, and what the first file has instead. */
+  public record Absence(List<String> columns, Schema first) {}
+
   private TableCheck() {}
 
   /**
@@ -25,10 +26,23 @@ public final class TableCheck {
   public static void requireColumns(
       RecordFiles files, List<Split> splits, List<String> columns, RecordSink reader)
       throws IOException {
+    Optional<Absence> absence = absent(files, splits, columns, reader);
+    if (absence.isPresent()) {
+      Schema first = absence.get().first;
+      throw new BadInputException(
+          "%s: no file of the input has the column \"%s\"; this one has %s; choose among them with --columns"
+              .formatted(first.location(), absence.get().columns.getFirst(), first));
+    }
+  }
+
+  /** Those of these columns that no file has, if there are any. */
+  public static Optional<Absence> absent(
+      RecordFiles files, List<Split> splits, List<String> columns, RecordSink reader)
+      throws IOException {
     List<String> unseen =
         new ArrayList<>(columns.stream().filter(name -> !name.matches("[0-9]+")).toList());
     if (unseen.isEmpty()) {
-      return;
+      return Optional.empty();
     }
     Map<String, Boolean> inEmptyLists = new HashMap<>();
     Search search =
@@ -46,34 +60,34 @@ public final class TableCheck {
             });
     search.run(files, splits);
     unseen.removeIf(name -> inEmptyLists.getOrDefault(name, false));
-    if (!search.ended && !unseen.isEmpty() && search.first != null) {
-      throw new BadInputException(
-          "%s: no file of the input has the column \"%s\"; this one has %s; choose among them with --columns"
-              .formatted(search.first.location(), unseen.getFirst(), search.first));
-    }
+    return !search.ended && !unseen.isEmpty() && search.first != null
+        ? Optional.of(new Absence(unseen, search.first))
+        : Optional.empty();
   }
 
-  /** Throws if no file has this column, but one has a list of another name. */
-  public static void refuseOtherList(
-      RecordFiles files, List<Split> splits, String column, RecordSink reader) throws IOException {
+  /** A field that passes the test, if no file has this column. */
+  public static Optional<Schema.Field> inPlaceOf(
+      RecordFiles files,
+      List<Split> splits,
+      String column,
+      Predicate<Schema.Field> test,
+      RecordSink reader)
+      throws IOException {
     if (column.matches("[0-9]+")) {
-      return;
+      return Optional.empty();
     }
-    NavigableSet<String> lists = new TreeSet<>();
+    List<Schema.Field> found = new ArrayList<>();
     Search search =
         new Search(
             reader,
             field -> {
-              lists.add(field.list());
+              if (found.isEmpty() && test.test(field)) {
+                found.add(field);
+              }
               return field.encloses(column);
             });
     search.run(files, splits);
-    lists.remove("");
-    if (!search.ended && !lists.isEmpty()) {
-      throw new BadInputException(
-          "%s: no file of its batch has the column \"%s\", so its pages would have no links; rename the list \"%s\" if that holds them, or else give one record the column as null"
-              .formatted(splits.getFirst().location(), column, Printable.of(lists.getFirst())));
-    }
+    return found.stream().filter(_ -> !search.ended).findFirst();
   }
 
   /**

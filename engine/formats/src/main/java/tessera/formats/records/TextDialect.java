@@ -223,8 +223,9 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
 
   /**
    * The spaces may all be in a later column, such as a title. Then every line has as many of
-   * another separator, from its first word on, but its first two words are not alike in that. A
-   * first word that mostly repeats is a source, and not a whole record.
+   * another separator, from its first word on, but its first two words are not alike in that; or
+   * that separator joins two URLs at its start. A first word that mostly repeats is a source, and
+   * not a whole record.
    */
   private static char separatorBeforeText(List<String> lines) {
     if (2 * lines.stream().map(line -> line.strip().split(" ", 2)[0]).distinct().count()
@@ -236,15 +237,16 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
           text ->
               QUOTED.matcher(text).replaceAll("_").chars().filter(each -> each == other).count();
       long expected = count.applyAsLong(lines.getFirst());
+      Pattern joinedUrls = Pattern.compile("\\w+://\\S*[" + other + "]\\w+://");
       Predicate<String> fits =
           line -> {
             long[] inWords =
                 Stream.of((line.strip() + " ").split(" +", 3)).mapToLong(count).toArray();
             return !has(line, '\t')
                 && !TWO_URLS.matcher(line).lookingAt()
-                && count.applyAsLong(line) == expected
                 && inWords[0] > 1
-                && inWords[0] != inWords[1];
+                && (joinedUrls.matcher(line).lookingAt()
+                    || (count.applyAsLong(line) == expected && inWords[0] != inWords[1]));
           };
       if (nearlyAll(lines, fits)) {
         return other;

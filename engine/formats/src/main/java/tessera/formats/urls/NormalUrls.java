@@ -36,6 +36,9 @@ public final class NormalUrls {
   private static final String UNRESERVED =
       "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-._~";
 
+  /** What every client escapes before it fetches a URL. */
+  private static final Pattern NEVER_SENT = Pattern.compile("[ \"<>\\P{ASCII}]+");
+
   /** The bytes that stand for themselves in a path or a query. */
   private static final boolean[] PLAIN = new boolean[256];
 
@@ -64,7 +67,8 @@ public final class NormalUrls {
 
   /**
    * The URL that a reference in a page means (RFC 3986, section 5.2). An absolute one stays as it
-   * is. A relative one loses its fragment, but keeps its spelling and that of the base.
+   * is. A relative one loses its fragment, and is escaped only where it could not be fetched
+   * otherwise.
    */
   public static String resolve(String base, String reference) {
     String given = reference.trim();
@@ -83,7 +87,18 @@ public final class NormalUrls {
               case '/' -> given.startsWith("//") ? authority : page.indexOf('/', authority + 2);
               default -> page.lastIndexOf('/', query) + 1;
             };
-    return withPlainPath(page.substring(0, kept) + given).orElse(given);
+    return withPlainPath(page.substring(0, kept) + asRequested(given)).orElse(given);
+  }
+
+  private static String asRequested(String reference) {
+    int path =
+        reference.startsWith("//")
+            ? 2 + PATH_START.split(reference.substring(2), 2)[0].length()
+            : 0;
+    return reference.substring(0, path)
+        + NEVER_SENT
+            .matcher(reference.substring(path))
+            .replaceAll(run -> HEX.withPrefix("%").formatHex(run.group().getBytes(UTF_8)));
   }
 
   /** With a path that starts with a slash and has no dot segments, and without a fragment. */

@@ -100,7 +100,8 @@ public final class Iterate implements Job {
       List<Node> wanted = new ArrayList<>(atLimit ? List.of() : phase().forRound());
       wanted.addAll(conditions);
       resolve(wanted);
-      boolean met = conditions.stream().anyMatch(condition -> values[condition.slot] != 0);
+      boolean met =
+          conditions.stream().anyMatch(condition -> Arithmetic.isTrue(values[condition.slot]));
       if (atLimit && !met && iteration.until().isPresent()) {
         controller.warn(
             "did not converge: \"%s\" is still false after %d rounds (raise --rounds)"
@@ -153,7 +154,8 @@ public final class Iterate implements Job {
       double[] of = node.operands.stream().mapToDouble(operand -> values[operand.slot]).toArray();
       return switch (node.kind) {
         case Node.Literal literal -> literal.value();
-        case Node.Call call when call.operator() == Operator.IF -> of[0] != 0 ? of[1] : of[2];
+        case Node.Call call when call.operator() == Operator.IF ->
+            Arithmetic.isTrue(of[0]) ? of[1] : of[2];
         case Node.Call call ->
             Arithmetic.of(call.operator()).applyAsDouble(of[0], of[of.length - 1]);
         case Node.Variable _ when node.is(Source.VERTEX_COUNT) ->

@@ -2,6 +2,7 @@ package tessera.graph.formula;
 
 import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
 import static java.lang.constant.ConstantDescs.CD_double;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
@@ -92,7 +93,9 @@ interface Routine {
       code.aload(2).loadConstant(node.slot).aaload().aload(3);
       apply(code, ToDoubleFunction.class, CD_Object);
     } else if (operator == Operator.IF) {
-      load(code, node.operands.getFirst()).dconst_0().dcmpl();
+      load(code, node.operands.getFirst())
+          .invokestatic(
+              describe(Arithmetic.class), "isTrue", MethodTypeDesc.of(CD_boolean, CD_double));
       code.ifThenElse(yes -> load(yes, node.operands.get(1)), no -> load(no, node.operands.get(2)));
     } else {
       code.ldc(

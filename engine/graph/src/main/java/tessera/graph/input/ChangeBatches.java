@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -76,13 +77,20 @@ public final class ChangeBatches {
       Pattern.compile(
           "(?<=[/=])(?:19|20)[0-9]{2}(?:/[01]?[0-9]/[0-3]?[0-9]|[-/]?[01][0-9][-/]?[0-3][0-9])(?:/[012][0-9](?=/))?(?=/|$)");
 
+  private static final Pattern ENDS_IN_DATE = Pattern.compile(NESTED_DATE.pattern() + "$");
+
+  private static final Pattern BARE_YEAR =
+      Pattern.compile("(?i)(?<=/)(?:19|20)[0-9]{2}(?=/(?:month|week)=)");
+
   /** The units of the calendar, the longest first. */
   private static final List<Pattern> CALENDAR =
       Stream.of("year", "month", "week", "day|date|dt|ds|night", "hour|hr", "minute")
           .map(unit -> Pattern.compile("(?i)(?:[a-z]+_)?(?:" + unit + ")(?![a-z]).*"))
           .toList();
 
+  private static final int YEAR = 0;
   private static final int MONTH = 1;
+  private static final int WEEK = 2;
   private static final int DAY = 3;
 
   /** A UUID or a hash, whose digits mean nothing. */
@@ -106,16 +114,10 @@ public final class ChangeBatches {
 
   /** The batches, the earliest first. There is at least one. */
   public static List<List<Split>> of(String path, List<Split> splits) {
-    int shared = sharedDirectories(splits);
-    SortedMap<String, List<Split>> batches = new TreeMap<>();
-    Map<String, String> timeOfFile = new HashMap<>();
-    for (Split split : splits) {
-      String time = timeOfFile.computeIfAbsent(split.location(), file -> timeOf(file, shared));
-      batches.computeIfAbsent(time, _ -> new ArrayList<>()).add(split);
-    }
-    if (timeOfFile.size() < 2) {
+    if (splits.stream().map(Split::location).distinct().count() < 2) {
       return List.of(splits);
     }
+    SortedMap<String, List<Split>> batches = byTime(splits, /* withInnerDates= */ true);
     long shapes =
         batches.keySet().stream()
             .map(time -> NUMBER.matcher(time).replaceAll("0"))
@@ -124,17 +126,34 @@ public final class ChangeBatches {
     if (batches.size() > 1 && (shapes > 1 || batches.firstKey().contains(UNORDERED))) {
       throw refusal(path, "holds several days or batches whose order their names do not show");
     }
+    List<List<Split>> ordered = List.copyOf(batches.values());
+    if (!ordered.equals(List.copyOf(byTime(splits, /* withInnerDates= */ false).values()))) {
+      throw refusal(path, "has dates within a batch, which may be days or parts of it");
+    }
     for (List<Split> batch : batches.values()) {
       requireOneBatch(path, batch);
     }
-    return List.copyOf(batches.values());
+    return ordered;
+  }
+
+  private static SortedMap<String, List<Split>> byTime(List<Split> splits, boolean withInnerDates) {
+    int shared = sharedDirectories(splits);
+    SortedMap<String, List<Split>> batches = new TreeMap<>();
+    Map<String, String> timeOfFile = new HashMap<>();
+    for (Split split : splits) {
+      String time =
+          timeOfFile.computeIfAbsent(
+              split.location(), file -> timeOf(file, shared, withInnerDates));
+      batches.computeIfAbsent(time, _ -> new ArrayList<>()).add(split);
+    }
+    return batches;
   }
 
   /**
    * Such that the order of these texts is that of the times, if they differ only in their numbers.
    */
-  private static String timeOf(String file, int shared) {
-    List<String> names = namesIn(file);
+  private static String timeOf(String file, int shared, boolean withInnerDates) {
+    List<String> names = namesIn(BARE_YEAR.matcher(file).replaceAll("year=$0"));
     StringBuilder time = new StringBuilder();
     NESTED_DATE
         .matcher(String.join("/", names))
@@ -144,17 +163,63 @@ public final class ChangeBatches {
         .map(date -> date.replace('/', '-'))
         .filter(date -> Stream.of(date, date.replace("-", "")).anyMatch(DATED.asMatchPredicate()))
         .forEach(date -> time.append(sortable(date)));
-    List<String> own =
-        names.subList(shared, names.size()).stream()
-            .filter(name -> !timeIn(name).isEmpty())
-            .toList();
+    List<String> own = timesAmong(names, shared, withInnerDates);
     // Without a date, day=1 may count within the directory above it.
-    boolean dated =
-        own.stream().anyMatch(name -> unitOf(name) <= MONTH || DATED.matcher(name).find());
-    own.stream()
-        .sorted(Comparator.comparingInt(name -> dated ? unitOf(name) : 0))
-        .forEach(name -> time.append(timeIn(name)));
+    boolean hasDate = own.stream().anyMatch(DATED.asPredicate());
+    boolean dated = hasDate || own.stream().anyMatch(name -> unitOf(name) <= MONTH);
+    // Weeks start again at about New Year, and so do months that have no year.
+    int firstCyclic = names.stream().anyMatch(name -> unitOf(name) == YEAR) ? WEEK : MONTH;
+    ToIntFunction<String> rank =
+        name -> {
+          int unit = dated ? unitOf(name) : YEAR;
+          return hasDate && unit >= firstCyclic && unit < DAY ? CALENDAR.size() : unit;
+        };
+    own.stream().sorted(Comparator.comparingInt(rank)).forEach(name -> time.append(timeIn(name)));
     return time.toString();
+  }
+
+  /**
+   * Those of a file's own names that tell its time. A column with a date, but not named like a
+   * time, does so only if nothing else names the day.
+   *
+   * @param withInnerDates whether such a column counts below a counter or another such column
+   */
+  private static List<String> timesAmong(List<String> names, int shared, boolean withInnerDates) {
+    int table = Math.max(0, shared - 1);
+    while (table > 0 && names.get(table).contains("=")) {
+      table--;
+    }
+    boolean hasDay =
+        names.stream()
+            .skip(table)
+            .filter(TIME.asMatchPredicate())
+            .anyMatch(CALENDAR.get(DAY).asMatchPredicate());
+    boolean isInner = false;
+    List<String> times = new ArrayList<>();
+    for (int at = table; at < names.size(); at++) {
+      String name = names.get(at);
+      boolean isOther = isDateOfColumn(name) && !TIME.matcher(name).matches();
+      boolean isTime = !timeIn(name).isEmpty();
+      if (at >= shared && isTime && !(isOther && (hasDay || (isInner && !withInnerDates)))) {
+        times.add(name);
+      }
+      isInner |= isTime && unitOf(name) >= DAY;
+      hasDay |=
+          !isOther
+              && ((isTime && DATED.matcher(name).find())
+                  || ENDS_IN_DATE.matcher(String.join("/", names.subList(0, at + 1))).find());
+    }
+    return times;
+  }
+
+  /** Any other value, such as a URL, may have a date in it, so it must be one as a whole. */
+  private static boolean isDateOfColumn(String name) {
+    String value = plain(name).substring(plain(name).indexOf('=') + 1);
+    return name.contains("=") && DATED.matcher(value.replaceFirst("Z$", "")).matches();
+  }
+
+  private static String plain(String name) {
+    return DATE_AND_PART.matcher(name).replaceFirst("$1").replace("%3A", ":");
   }
 
   /** Its place in the {@link #CALENDAR}. Counters, such as {@code segment=2}, come last. */
@@ -165,10 +230,8 @@ public final class ChangeBatches {
   }
 
   private static String timeIn(String name) {
-    String spelt = DATE_AND_PART.matcher(name).replaceFirst("$1").replace("%3A", ":");
-    // Any other column's value, such as a URL, may have a date in it, so it must be one as a whole.
-    String value = spelt.substring(spelt.indexOf('=') + 1);
-    if (spelt.contains("=") && DATED.matcher(value.replaceFirst("Z$", "")).matches()) {
+    String spelt = plain(name);
+    if (isDateOfColumn(name)) {
       return sortable(spelt);
     }
     String bare = spelt.contains("=") ? "" : RANDOM.matcher(spelt).replaceAll("x");

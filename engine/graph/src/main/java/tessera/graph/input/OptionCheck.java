@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
@@ -41,22 +41,19 @@ public final class OptionCheck {
   private static final long LARGE_BYTES = 1L << 30;
 
   private final GraphInput input;
-  private final Predicate<SavedGraph> isNormal;
+  private final Function<SavedGraph, NameForm> formOf;
   private final FileStore store;
   private final Consumer<String> notes;
   private final Steps steps;
   private boolean done;
 
-  /**
-   * @param isNormal whether a graph was imported with {@code --normalize}
-   */
   public OptionCheck(
       GraphInput input,
-      Predicate<SavedGraph> isNormal,
+      Function<SavedGraph, NameForm> formOf,
       FileStore store,
       Consumer<String> notes,
       Steps steps) {
-    this.isNormal = isNormal;
+    this.formOf = formOf;
     this.steps = steps;
     this.input = input;
     this.store = store;
@@ -67,14 +64,14 @@ public final class OptionCheck {
   public void once(
       Optional<SavedGraph> saved,
       List<Split> edges,
-      List<List<Split>> batches,
+      List<List<List<Split>>> batchesOfPaths,
       List<Split> vertices)
       throws IOException {
     if (done || store.rules().isEarlier()) {
       return;
     }
     done = true;
-    Steps.Check work = () -> check(saved, edges, batches, vertices);
+    Steps.Check work = () -> check(saved, edges, batchesOfPaths, vertices);
     if (edges.stream().mapToLong(Split::bytes).sum() < LARGE_BYTES) {
       work.run();
     } else {
@@ -85,7 +82,7 @@ public final class OptionCheck {
   private void check(
       Optional<SavedGraph> saved,
       List<Split> edges,
-      List<List<Split>> batches,
+      List<List<List<Split>>> batchesOfPaths,
       List<Split> vertices)
       throws IOException {
     if (input.vertexColumn().isPresent() && input.vertices().isEmpty()) {
@@ -99,6 +96,7 @@ public final class OptionCheck {
     boolean textIds = input.ids() == GraphInput.Ids.TEXT || savedNames;
     Columns columns = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     EdgeSurvey survey = new EdgeSurvey(records, input.edgeOptions(), columns, textIds);
+    List<List<Split>> batches = batchesOfPaths.stream().flatMap(List::stream).toList();
     List<Split> changes = batches.stream().flatMap(List::stream).toList();
     List<Split> links = Stream.concat(edges.stream(), changes.stream()).toList();
 
@@ -108,10 +106,7 @@ public final class OptionCheck {
             vertices,
             unused,
             new EdgeSurvey(records, input.edgeOptions(), Columns.VERTICES, textIds)));
-    if (savedNames
-        && (input.changes().removed().isPresent()
-            || !vertices.isEmpty()
-            || isNormal.test(saved.get()))) {
+    if (savedNames && formOf.apply(saved.get()) == NameForm.NORMAL) {
       unused.remove(FormatOption.NORMALIZE);
     }
     // The options may be for changes, of which a night may have none.
@@ -130,10 +125,19 @@ public final class OptionCheck {
         .forEach(notes);
     survey.run(links, notes);
     for (List<Split> batch : batches) {
-      survey.refuseRenamedLinks(batch);
+      survey.refuseRenamedLinks(batch, links);
+      if (savedNames
+          && input.edgeOptions().grouping().isEmpty()
+          && formOf.apply(saved.get()) == NameForm.HOSTS) {
+        survey.refusePages(batch);
+      }
+    }
+    for (List<List<Split>> path : batchesOfPaths) {
+      survey.requireColumnsOfCondition(path.stream().flatMap(List::stream).toList());
     }
     if (!changes.isEmpty()) {
-      survey.refuseRenamedLinks(edges);
+      survey.refuseRenamedLinks(edges, links);
+      survey.requireColumnsOfCondition(edges);
     }
     if (saved.isEmpty() && input.edgeOptions().rows()) {
       survey.requireTarget(links, input.location());

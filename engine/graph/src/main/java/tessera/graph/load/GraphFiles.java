@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import tessera.api.FileInput;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
@@ -17,6 +17,7 @@ import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
 import tessera.graph.input.ChangeBatches;
+import tessera.graph.input.NameForm;
 import tessera.graph.input.OptionCheck;
 import tessera.graph.rows.StoredBlock;
 import tessera.graph.saved.SavedGraph;
@@ -110,9 +111,11 @@ public record GraphFiles(
    * and says which columns are read.
    */
   public GraphFiles checkedAgainst(
-      GraphInput input, Predicate<SavedGraph> isNormal, Consumer<String> notes, Steps steps) {
-    Optional<OptionCheck> first =
-        Optional.of(new OptionCheck(input, isNormal, store, notes, steps));
+      GraphInput input,
+      Function<SavedGraph, NameForm> formOf,
+      Consumer<String> notes,
+      Steps steps) {
+    Optional<OptionCheck> first = Optional.of(new OptionCheck(input, formOf, store, notes, steps));
     return new GraphFiles(edges, vertices, changes, reader, store, manifest, first, redirects);
   }
 
@@ -164,6 +167,7 @@ public record GraphFiles(
         changes.removed().isPresent()
             ? splitUnlessEmpty(reader.ofLists(), FileInput.of(changes.removed().get()), splitBytes)
             : List.of());
+    List<List<List<Split>>> batchesOfPaths = new ArrayList<>();
     for (String path : changes.paths()) {
       List<Split> changed =
           changes.since().isPresent()
@@ -171,14 +175,14 @@ public record GraphFiles(
                   edges.withLocations(List.of(path)), changes.since().get(), splitBytes)
               : splitUnlessEmpty(reader, edges.withLocations(List.of(path)), splitBytes);
       boolean isTable = changed.stream().anyMatch(split -> split.part().isPresent());
-      inputs.addAll(
+      batchesOfPaths.add(
           isTable || store.rules().isEarlier()
               ? List.of(changed)
               : ChangeBatches.of(path, changed));
     }
+    batchesOfPaths.forEach(inputs::addAll);
     if (check.isPresent()) {
-      List<List<Split>> changed = inputs.stream().skip(REMOVED + 1).toList();
-      check.get().once(saved, inputs.get(EDGES), changed, inputs.get(VERTICES));
+      check.get().once(saved, inputs.get(EDGES), batchesOfPaths, inputs.get(VERTICES));
     }
     return inputs;
   }

@@ -29,12 +29,14 @@ import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeOptions;
+import tessera.formats.edges.Grouping;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.NamedVertexFiles;
 import tessera.formats.records.OutputLimits;
 import tessera.formats.records.Printable;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.input.NameForm;
 import tessera.graph.load.FileRows;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.load.GraphTable;
@@ -227,7 +229,10 @@ public final class AnyIdGraphTable implements KernelInput {
             request -> KernelInput.request(graph, request.length).put(request).array());
     ListedIds listed =
         new ListedIds(
-            graph.input().under(store.rules()).normalizingIf(speller.dictionary.layout.normal()),
+            graph
+                .input()
+                .under(store.rules())
+                .normalizingIf(speller.dictionary.layout.form() == NameForm.NORMAL),
             store);
     return new TextIds(speller, edges.keysOf(run.partition()), run, listed);
   }
@@ -303,7 +308,7 @@ public final class AnyIdGraphTable implements KernelInput {
               ? filesOf(input)
                   .checkedAgainst(
                       input,
-                      saved -> SavedNames.of(saved.manifest()).normal(),
+                      saved -> SavedNames.of(saved.manifest()).form(),
                       stages.isResumed() ? _ -> {} : steps::note,
                       steps)
               : filesOf(input);
@@ -375,7 +380,7 @@ public final class AnyIdGraphTable implements KernelInput {
           loaded.counts().getOrDefault("vertices", 0L) != scan.numbering.keys()
               || !input.changes().locations().isEmpty();
       announce(
-          scan.numbering.locate(false),
+          scan.numbering.locate(NameForm.AS_WRITTEN),
           scan,
           Optional.of(location).filter(_ -> doubtful && before.isEmpty()));
       return loaded;
@@ -390,13 +395,21 @@ public final class AnyIdGraphTable implements KernelInput {
         // Columns are read through it, also in an epoch that has read no rows.
         rows.distributeShifts(stages);
       }
-      boolean normal =
-          input.edgeOptions().grouping().isEmpty()
-              && (saved.blocks().isEmpty()
-                  ? input.edgeOptions().links().reading().normalize()
-                  : saved.normal());
-      announce(rows.names.numbering.locate(normal), rows.names, Optional.empty());
+      announce(rows.names.numbering.locate(formAfter(saved)), rows.names, Optional.empty());
       return loaded;
+    }
+
+    private NameForm formAfter(SavedNames saved) {
+      Optional<Grouping> grouping = input.edgeOptions().grouping();
+      if (grouping.isPresent()) {
+        return grouping.get() instanceof Grouping.ByHost
+                || grouping.get() instanceof Grouping.ByDomain
+            ? NameForm.HOSTS
+            : NameForm.AS_WRITTEN;
+      }
+      return saved.blocks().isEmpty() && input.edgeOptions().links().reading().normalize()
+          ? NameForm.NORMAL
+          : saved.form();
     }
 
     private Loaded loadGroups(SavedNames saved) throws IOException {
@@ -404,7 +417,7 @@ public final class AnyIdGraphTable implements KernelInput {
       NamedRows.Numbered pages = grouping.pages.number(stages, saved, recordedNames(Kind.GROUPS));
       Groups.Numbered rows = grouping.new Numbered(stages, pages);
       Loaded loaded = loadEdges(Kind.GROUPS, Optional.of(pages.names), rows);
-      announce(rows.numbering.locate(false), pages.names, Optional.empty());
+      announce(rows.numbering.locate(formAfter(saved)), pages.names, Optional.empty());
       return loaded;
     }
 

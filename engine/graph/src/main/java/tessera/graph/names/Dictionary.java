@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import tessera.core.step.TaskThread;
 import tessera.graph.ids.Bits;
+import tessera.graph.input.NameForm;
 import tessera.graph.names.DictionaryServer.Question;
 import tessera.internal.Varints;
 import tessera.protocol.Wire;
@@ -27,7 +28,6 @@ final class Dictionary {
    * @param stage the identity of their {@link MergeBuckets}
    * @param firstIds no id in each is less
    * @param numbered whether the keys are {@link SortKeys#numbered}, so that their numbers are ids
-   * @param normal see {@link SavedNames#normal}
    */
   record Layout(
       long stage,
@@ -35,7 +35,7 @@ final class Dictionary {
       long[] firstIds,
       int[] holders,
       boolean numbered,
-      boolean normal) {
+      NameForm form) {
     /** Of several that begin with the same id, all but the last are empty. */
     int bucketOf(long id) {
       return Bits.firstAbove(firstIds, 0, firstIds.length, id) - 1;

@@ -94,7 +94,7 @@ public record LoadResults(AnyIdGraphTable table) {
                       old.firstIds(),
                       holders,
                       old.numbered(),
-                      old.normal());
+                      old.form());
               WorkerNames.announce(
                   steps.tagged(AnyIdGraphTable.NAMES_STEP), layout, Optional.empty());
             });

@@ -19,6 +19,7 @@ import tessera.core.stage.Task;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.RuleCounts;
+import tessera.graph.input.NameForm;
 import tessera.graph.load.FirstPass;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
@@ -74,7 +75,7 @@ final class NameScan implements Numbering.Source {
     this.rules = rules;
     location = command.location();
     RunSizes sizes = RunSizes.decide(stages);
-    scanCommand = Wire.encode(Command.class, new Command(sizes, saved.normal()));
+    scanCommand = Wire.encode(Command.class, new Command(sizes, saved.form() == NameForm.NORMAL));
     recorded = before.isPresent() ? before.get() : readFirst(saved);
     if (recorded.savedNames != saved.fingerprint()) {
       throw Scan.changed(location);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import tessera.core.stage.Stage;
 import tessera.core.stage.Stages;
+import tessera.graph.input.NameForm;
 import tessera.graph.names.MergeBuckets.Batch;
 import tessera.graph.names.MergeBuckets.Run;
 import tessera.protocol.Wire;
@@ -101,7 +102,7 @@ final class Numbering {
   }
 
   /** Has lost buckets merged again, and says where all are. If none is lost, no file is listed. */
-  Dictionary.Layout locate(boolean normal) throws IOException {
+  Dictionary.Layout locate(NameForm form) throws IOException {
     Stage buckets = withoutInput().identifiedBy(cut.source);
     if (Arrays.stream(stages.holders(buckets)).anyMatch(holder -> holder == Stages.NOBODY)) {
       stages.require(buckets());
@@ -113,7 +114,7 @@ final class Numbering {
         firstIds(),
         stages.holders(buckets),
         command.numbered(),
-        normal);
+        form);
   }
 
   private Cut cut() throws IOException {

@@ -7,11 +7,13 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import tessera.api.Codec;
 import tessera.core.spi.FileStore;
 import tessera.formats.records.ShortStrings;
+import tessera.graph.input.NameForm;
 import tessera.graph.saved.GraphManifest;
 import tessera.internal.ByteSource;
 import tessera.internal.Varints;
@@ -23,10 +25,9 @@ import tessera.internal.Varints;
  *
  * @param numbered whether the keys are {@link SortKeys#numbered}
  * @param blocks in the order of their keys
- * @param normal whether all the names were read with {@code --normalize}
  */
-record SavedNames(boolean numbered, List<Block> blocks, boolean normal) {
-  static final SavedNames NONE = new SavedNames(false, List.of(), false);
+record SavedNames(boolean numbered, List<Block> blocks, NameForm form) {
+  static final SavedNames NONE = new SavedNames(false, List.of(), NameForm.AS_WRITTEN);
 
   private static final int BLOCK_BYTES = 8 << 20;
 
@@ -43,7 +44,11 @@ record SavedNames(boolean numbered, List<Block> blocks, boolean normal) {
       int keys,
       long lastNumber) {}
 
-  /** One more byte follows it if the names are normal. Releases up to 0.2.0 wrote none. */
+  /** By the bytes that stand for them. */
+  private static final List<NameForm> FORMS =
+      List.of(NameForm.AS_WRITTEN, NameForm.NORMAL, NameForm.HOSTS);
+
+  /** The byte of the names' form follows it, unless that is 0. Releases up to 0.2.0 wrote none. */
   private record Stored(boolean numbered, List<Block> blocks) {}
 
   private static final Codec<Stored> CODEC = Codec.ofRecord(Stored.class);
@@ -59,14 +64,18 @@ record SavedNames(boolean numbered, List<Block> blocks, boolean normal) {
     return new SavedNames(
         parts.stream().anyMatch(SavedNames::numbered),
         parts.stream().flatMap(part -> part.blocks.stream()).toList(),
-        parts.stream().anyMatch(SavedNames::normal));
+        parts.stream()
+            .map(SavedNames::form)
+            .max(Comparator.naturalOrder())
+            .orElse(NameForm.AS_WRITTEN));
   }
 
   private static SavedNames decode(byte[] bytes) {
     ByteSource in = new ByteSource(bytes, 0, bytes.length);
     try {
       Stored stored = CODEC.read(in);
-      return new SavedNames(stored.numbered, stored.blocks, in.available() > 0 && in.readBoolean());
+      return new SavedNames(
+          stored.numbered, stored.blocks, FORMS.get(in.available() > 0 ? in.readByte() : 0));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -75,8 +84,8 @@ record SavedNames(boolean numbered, List<Block> blocks, boolean normal) {
   /** For {@link GraphManifest.Part#names}. */
   byte[] encode() {
     byte[] stored = CODEC.encode(new Stored(numbered, blocks));
-    return normal
-        ? ByteBuffer.allocate(stored.length + 1).put(stored).put((byte) 1).array()
+    return form != NameForm.AS_WRITTEN
+        ? ByteBuffer.allocate(stored.length + 1).put(stored).put((byte) FORMS.indexOf(form)).array()
         : stored;
   }
 

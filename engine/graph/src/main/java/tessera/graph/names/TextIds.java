@@ -156,7 +156,7 @@ public final class TextIds implements VertexIds, Import.Names {
           dictionary.layout.numbered() ? sortKeys.withoutNumber(key) : sortKeys.toName(key);
       unwritable.add(name.array(), name.length());
     }
-    return new SavedNames(dictionary.layout.numbered(), writer.finish(), dictionary.layout.normal())
+    return new SavedNames(dictionary.layout.numbered(), writer.finish(), dictionary.layout.form())
         .encode();
   }
 

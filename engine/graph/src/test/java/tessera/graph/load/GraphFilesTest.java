@@ -22,6 +22,7 @@ import tessera.core.spi.FileStore;
 import tessera.core.step.Steps;
 import tessera.formats.Storage;
 import tessera.graph.GraphInput;
+import tessera.graph.input.NameForm;
 import tessera.protocol.Placement;
 
 class GraphFilesTest {
@@ -72,7 +73,7 @@ class GraphFilesTest {
         new GraphInput(links.toString(), Optional.empty(), false, false, GraphInput.Use.SEND_ALONG);
     List<String> notes = new ArrayList<>();
     GraphFiles.of(input, Storage.links(Storage.files()), Storage.files())
-        .checkedAgainst(input, _ -> false, notes::add, steps.tagged((byte) 0))
+        .checkedAgainst(input, _ -> NameForm.AS_WRITTEN, notes::add, steps.tagged((byte) 0))
         .split(1 << 20);
 
     assertThat(notes).isEmpty();

@@ -47,6 +47,7 @@ import tessera.formats.Storage;
 import tessera.formats.edges.EdgeOptions;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.input.NameForm;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.GraphTable;
 import tessera.graph.rows.RowBatch;
@@ -393,7 +394,7 @@ class NumberingTest {
                         0,
                         1));
       }
-      graph.addPart(rows, new SavedNames(false, writer.finish(), false).encode());
+      graph.addPart(rows, new SavedNames(false, writer.finish(), NameForm.AS_WRITTEN).encode());
       Files.write(directory.resolve("saved/names-" + from), file.toByteArray());
     }
     graph.finish();
