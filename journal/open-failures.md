@@ -19,6 +19,9 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - At the upgrade, a backup of the only controller's files from 0.2.0 passes for the original until a worker that knows better is heard. A clone of a whole block device, with the same addresses, passes for its original.
 - On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
 - Holders outside a serving job look for their files only every 5 s. A backup's `_MANIFEST` need not get three copies on HDFS.
+- A cluster on a copy of an outside ZooKeeper passes for its original. A copy of a cluster that cancels a serving job removes the original's claim on its `--output`. After `chown -R` a cluster takes itself for a copy, and leaves files behind.
+- Two clusters with one store, job name and HTTP `submission` would sweep each other's files.
+- Without a leader, the dashboard answers a token that it has not seen with 503, not 401. It was once seen to say that a starting worker has no part in its job.
 - A move may prepare for 10 s before it saves, so a worker that is killed sooner after its notice costs rounds.
 - `lost_seconds` leaves out an outage in which every worker restarted too, and `removed_by_where` the links of files that were skipped.
 - A header of `--redirects` with unusual words is read in order, and `GMT` beside `BST` is refused in `--latest-by`.

@@ -14,3 +14,4 @@ The other guess was a dead controller's heartbeat that is handled after its conn
 **Fix.** Every answer names its cluster in a header. The page keeps the first, and takes any other answer for the loss of its controller. `WatchingIT` is unchanged.
 
 **Test.** `PageTest.anotherClusterAtThePagesPortIsNotShownAndDoesNotChangeTheLinks`, which fails without the fix.
+On 1579612b all of `WatchingIT` then passed 30 times in a row, on four cores of a machine that ran other clusters, with a load average of over 100.
