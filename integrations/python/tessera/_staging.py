@@ -79,7 +79,7 @@ def require_clear_ids(frame: Any) -> None:
     column = table_of(frame).schema[0]
     is_named = re.fullmatch(_NAME_OF_IDS, column.name)
     if holds_numbers(column) and not is_named and not frame.index.equals(require("pandas").RangeIndex(len(frame))):
-        raise ValueError(f'the ids may be in the column {column.name} or in the index; name that column id, or give frame.index')
+        raise ValueError(f'the frame has no column id, so the ids may be in {column.name} or in the index; name that column id, or give frame.index')
 
 
 def holds_numbers(field: Any) -> bool:
