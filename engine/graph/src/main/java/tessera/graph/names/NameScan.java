@@ -88,7 +88,7 @@ final class NameScan implements Numbering.Source {
    * On a worker: defines the stage.
    *
    * @param numbered whether the parser gives {@link SortKeys#numbered} keys
-   * @param parsers is told whether the saved names are {@linkplain SavedNames#normal normal}
+   * @param parsers is told whether the saved names are {@linkplain NameForm#NORMAL normal}
    */
   static void define(
       StageRunner runner,
