@@ -20,7 +20,8 @@ from ._arrow import require
 # In the future, so that nothing which clears away old files takes one that is in use.
 _MODIFIED = 2**31 - 2
 
-_NAME_OF_IDS = r"(?i:(.*[\W_]|[uv])?id|(page|node|vertex|ur[il]|host|domain|site|doc|user|item|src|dst|source|target)(id)?)s?|.*[a-z]I[dD]s?"
+# Other plurals, such as "users", may be counts.
+_NAME_OF_IDS = r"(?i:(.*[\W_]|[uv])?ids?|ur[il]s|(page|node|vertex|ur[il]|host|domain|site|doc|user|item|src|dst|source|target)(ids?)?)|.*[a-z]I[dD]s?"
 
 
 def is_frame(value: Any) -> bool:

@@ -81,7 +81,7 @@ class FrameTest(OnCluster):
         graph.add_columns(frame, columns=["id", 2026, 2027], into=["A", "a"])
         self.assertEqual(graph.to_pandas().set_index("id").loc[2].to_dict(), {"A": 5, "a": 7})
         self.assertEqual(graph.top("A", 0), [])
-        for name in "reports", "invalid", "paid", "weight":
+        for name in "reports", "invalid", "paid", "weight", "users", "pages":
             self.assertRaisesRegex(ValueError, "index", graph.change, removed=pandas.DataFrame({name: [2]}, index=[1]))
         for name in "host", "user", "docid", "product_id", "productId":
             tessera._staging.require_clear_ids(pandas.DataFrame({name: [2]}, index=[1]))

@@ -118,8 +118,9 @@ record PreparedOver(OutputDirectory output, Publication publication) {
     if (settled.isPresent() || !earlierClaimMayHaveMovedFiles()) {
       return !written.isEmpty();
     }
-    // The job of an earlier claim may have committed meanwhile, or have begun to.
-    return written.contains(SUCCESS)
+    // The job of an earlier claim may have committed meanwhile, or have begun to. It would have
+    // removed the marker first, so anybody else's marker shows that the files are not its own.
+    return !written.isEmpty()
         && OutputFiles.read(files, output.location() + "/" + SUCCESS)
             .filter(
                 text ->
