@@ -198,7 +198,8 @@ def changed_input(cluster, files):
     links = map(str.split, files.read("links/part-1").decode().splitlines())
     turned = "".join(f"{target} {source}\n" for source, target in links)
     files.write("links/part-1", turned.encode())
-    _restart(cluster.workers[:1])
+    # Any worker that stayed might have what was read from that file, and need not read it again.
+    _restart(cluster.workers)
     # A whole word: every path here has this scenario's name in it.
     refused = job.finish() in (1, 2) and re.search(r"\bchanged\b", job.said())
     cluster.recorder.claim(
