@@ -31,6 +31,7 @@ This page is written by journal/make-index.
 - [The edge layout](decisions/edge-layout.md)
 - [A file system has a recorded identity, and an input is listed once](decisions/file-system-identity.md)
 - [Five voters in place of the witness](decisions/five-voters.md)
+- [A copied cluster is a fork](decisions/forks.md)
 - [Formulas, compiled onto `sendAlong`](decisions/formulas.md)
 - [Serving the whole URLFrontier API](decisions/frontier-api.md)
 - [A frontier's stored queues are converted once](decisions/frontier-conversion.md)
@@ -67,8 +68,10 @@ This page is written by journal/make-index.
 - [Moves: kept tables, fetching ahead, and balance](decisions/moves.md)
 - [Names in buckets: numbering text ids as repeatable tasks](decisions/names-in-buckets.md)
 - [The network, the loop and the credentials](decisions/network-and-loop.md)
+- [A graph remembers that it was normalized](decisions/normalized-graphs.md)
 - [Object stores as teams run them](decisions/object-stores.md)
 - [A controller that comes back with an old or empty disk](decisions/old-disks.md)
+- [Three machines cannot both go on without one and survive the other two](decisions/one-dead-machine-of-three.md)
 - [One way to read input, and files for what does not fit](decisions/one-input-mechanism.md)
 - [A column means the same in every file of an input](decisions/one-meaning-for-a-column.md)
 - [An epoch starts from one record](decisions/one-record-for-an-epoch.md)
@@ -128,6 +131,8 @@ This page is written by journal/make-index.
 - [Checkpoints that named a file with two copies](decisions/under-replicated-files.md)
 - [Menus, the sort of names and Parquet: URLs against their floors](decisions/urls-against-their-floors.md)
 - [Standard terms, and modules that say what they do](decisions/vocabulary-and-layout.md)
+- [What revoking a node replaces](decisions/what-revoking-replaces.md)
+- [Leases let one controller of three prove that it missed nothing](decisions/write-leases.md)
 - [Running on YARN](decisions/yarn.md)
 
 ## Measurements
@@ -151,6 +156,7 @@ This page is written by journal/make-index.
 - [PageRank on one machine, before the first release](measurements/one-machine-before-the-first-release.md)
 - [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
 - [The first measurements on one machine](measurements/performance-first-results.md)
+- [What became of the 136 entries of a review of 0.2.0](measurements/review-of-0.2.0.md)
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
@@ -170,6 +176,7 @@ This page is written by journal/make-index.
 
 ## Bugs: [Requests that reach the wrong job](bugs/clients/README.md)
 
+- [`--attach` dropped `--store`](bugs/clients/attach-drops-the-store.md)
 - [`--attach` missed a changed column of the source graph](bugs/clients/attach-misses-changed-column-of-source-graph.md)
 - [`--attach` missed changed scores and tables](bugs/clients/attach-misses-changed-scores.md)
 - [`--attach` ran a forgotten job again](bugs/clients/attach-reruns-forgotten-failed-job.md)
@@ -179,6 +186,8 @@ This page is written by journal/make-index.
 - [A job that was cancelled during its admission could still run](bugs/clients/cancel-during-admission-is-forgotten.md)
 - [The client's single jar lacked SLF4J](bugs/clients/client-jar-lacks-slf4j.md)
 - [`cluster up` failed if a state directory was a symbolic link](bugs/clients/cluster-up-fails-for-linked-state-directory.md)
+- [Ordinary columns, and the result of top, were refused](bugs/clients/columns-and-top-are-refused.md)
+- [A delayed HTTP update or cancel reached a later job of that name](bugs/clients/delayed-http-request-reaches-a-later-job.md)
 - [An update that waited at a paused controller counted in a later job](bugs/clients/delayed-update-counts-in-later-job.md)
 - [`DELETE` of a graph dropped a later column](bugs/clients/delete-of-a-graph-drops-a-later-column.md)
 - [`DELETE` of a version dropped a later backfill](bugs/clients/delete-of-a-version-drops-a-later-backfill.md)
@@ -191,6 +200,7 @@ This page is written by journal/make-index.
 - [An HTTP drop ignored a version in its body](bugs/clients/http-drop-ignores-version-in-body.md)
 - [HTTP ended a `top` that took over 60 s](bugs/clients/http-ends-a-long-top.md)
 - [A key of 10 MB looked like an outage to Python](bugs/clients/huge-key-looks-like-an-outage-to-python.md)
+- [A call on a graph that was interrupted while it attached went on](bugs/clients/interrupted-attach-goes-on.md)
 - [An interrupted call went on](bugs/clients/interrupted-graph-call-goes-on.md)
 - [Without a locale, the Java client refused a path beyond ASCII for checkpoints](bugs/clients/java-checkpoints-beyond-ascii-need-a-locale.md)
 - [After a cluster was erased, a running client read another table](bugs/clients/java-client-reads-other-table-after-restore.md)
@@ -199,6 +209,8 @@ This page is written by journal/make-index.
 - [Different ids and keys were taken for one in the Java client](bugs/clients/java-update-ids-collide-on-surrogates.md)
 - [A version that a rollback made live was deleted under its readers](bugs/clients/job-loses-the-version-that-a-rollback-made-live.md)
 - [A large jar over HTTP had other clients' requests refused](bugs/clients/large-jar-over-http-refuses-other-clients.md)
+- [A lone column beside an index was taken for the ids](bugs/clients/lone-column-beside-an-index-is-taken-for-ids.md)
+- [A lone column of counts was taken for ids](bugs/clients/lone-column-of-counts-is-taken-for-ids.md)
 - [A long job was forgotten as soon as it stopped](bugs/clients/long-job-is-forgotten-as-it-stops.md)
 - [A named index shifted columns that were given by position](bugs/clients/named-index-shifts-columns-by-position.md)
 - [One `LC_*` variable that was not installed made Java read names as ASCII](bugs/clients/one-missing-locale-makes-names-ascii.md)
@@ -208,12 +220,16 @@ This page is written by journal/make-index.
 - [Python's `checkpoints=False` made a directory named `False`](bugs/clients/python-checkpoints-false-names-a-directory.md)
 - [A staged frame was readable by every user](bugs/clients/python-frame-is-readable-by-every-user.md)
 - [Python never got a `top` that took over 15 s](bugs/clients/python-gives-up-long-top.md)
+- [Jobs missed a store that the cluster was given later](bugs/clients/python-jobs-miss-the-clusters-store.md)
 - [A run that Python reported as refused started later](bugs/clients/python-refused-run-starts-later.md)
 - [Python could repeat an update in a later job of the name](bugs/clients/python-repeats-update-by-name.md)
+- [Reads from Python cost a failed job its checkpoint](bugs/clients/reads-push-failed-jobs-out-of-the-history.md)
 - [A refused job ran all the same](bugs/clients/refused-job-runs-all-the-same.md)
+- [A copy of a refused request could start the job under the next leader](bugs/clients/refused-request-starts-job-under-next-leader.md)
 - [A refused `--rerun` cancelled the running job](bugs/clients/refused-rerun-cancels-running-job.md)
 - [A repeated request could reach a later job of the same name](bugs/clients/repeated-request-reaches-later-job.md)
 - [`--rerun` was refused for a failed import](bugs/clients/rerun-is-refused-for-a-failed-import.md)
+- [A `--rerun` that was refused for its output or store cancelled the running job](bugs/clients/rerun-refused-for-its-output-cancels-running-job.md)
 - [`restore` discarded the checkpoint of a failed batch job](bugs/clients/restore-discards-failed-batch-job.md)
 - [A restore hung after a worker's pause](bugs/clients/restore-hangs-after-worker-pause.md)
 - [A restored job read a table of its new jar as empty](bugs/clients/restored-jar-reads-another-table-as-empty.md)
@@ -230,6 +246,8 @@ This page is written by journal/make-index.
 - [Sets of seeds lost their weights](bugs/clients/sets-of-seeds-lose-their-weights.md)
 - [A short outage of a store refused a new job](bugs/clients/short-store-outage-refuses-a-new-job.md)
 - [A slow cluster cut short the answer to a quick crawler](bugs/clients/slow-cluster-cuts-answer-short.md)
+- [A Python request that needed over 15 s never got through](bugs/clients/slow-python-request-never-gets-through.md)
+- [A frame in a `staging` directory was readable by every user](bugs/clients/staged-frame-is-readable-by-every-user.md)
 - [A stalled restore of a table replaced a later version](bugs/clients/stalled-restore-publishes-again-over-later-table.md)
 - [A state directory named `link/../x` was made in another place](bugs/clients/state-directory-after-symlink.md)
 - [A short outage of the store failed a backup or restore as it began](bugs/clients/store-outage-at-start-fails-backup.md)
@@ -261,6 +279,7 @@ This page is written by journal/make-index.
 - [Controllers waited in silence once a user's ensemble was erased under them](bugs/controller-disks/erased-ensemble-refuses-sessions-for-ever.md)
 - [After a failed candidacy, no standby took over from a paused leader](bugs/controller-disks/failed-candidacy-leaves-no-leader.md)
 - [A failover during a drain that waits stops a serving job](bugs/controller-disks/failover-during-waiting-drain-stops-serving-job.md)
+- [Three of five controllers elected nobody after a long pause of two](bugs/controller-disks/five-stop-without-two-after-a-long-pause.md)
 - [On a user's ensemble, a controller with a full disk led](bugs/controller-disks/full-controller-leads-on-outside-zookeeper.md)
 - [A leader whose disk hung stopped the cluster](bugs/controller-disks/hung-disk-of-leader-stops-cluster.md)
 - [With a standby's disk hung, restarting the leader stopped the cluster](bugs/controller-disks/hung-standby-blocks-election-after-leader-restart.md)
@@ -288,11 +307,12 @@ This page is written by journal/make-index.
 - [A scan could mix the rows of two tables after a cluster was erased](bugs/controller-disks/scan-of-erased-clusters-snapshot.md)
 - [With SELinux, every new pod of a controller could count as a new disk](bugs/controller-disks/selinux-relabelling-makes-a-new-disk.md)
 - [A slow upload kept a worker from fetching other jars](bugs/controller-disks/slow-upload-holds-back-other-jars.md)
+- [The ensemble's soak ended without a write on busy cores](bugs/controller-disks/soak-strikes-while-members-still-start.md)
 - [The controllers' true state was refused once a new worker had followed an empty one](bugs/controller-disks/state-put-back-is-refused-for-a-new-worker.md)
 - [While records waited for a third disk, `status` said that no controller was leading](bugs/controller-disks/status-fails-while-records-wait-for-a-third-disk.md)
 - [Status overlooked a new jar, and a healthy disk was named slow](bugs/controller-disks/two-faults-that-reshuffled-runs-showed.md)
 - [Two lost controllers' disks undid an acknowledged update, or stopped the cluster](bugs/controller-disks/two-lost-controller-disks.md)
-- [After two of three machines lose their disks, the cluster again waits for an operator](bugs/controller-disks/two-lost-machines-need-an-operator.md)
+- [After two of three machines lost their disks, the cluster again waited for an operator](bugs/controller-disks/two-lost-machines-need-an-operator.md)
 - [After two machines' disks were lost, the leader waited for their workers' old names](bugs/controller-disks/two-lost-machines-wait-for-old-names.md)
 - [A leader on older records answered before it had heard the workers](bugs/controller-disks/two-old-disks-serve-an-old-table-as-current.md)
 - [A leader that could run no job did not step down](bugs/controller-disks/unfit-leader-does-not-step-down.md)
@@ -301,12 +321,17 @@ This page is written by journal/make-index.
 - [After two lost disks, a witness that the surviving controller never knew was passed over](bugs/controller-disks/unlisted-witness-is-never-asked-again.md)
 - [A jar that could not be read held back the others](bugs/controller-disks/unreadable-jar-holds-back-others.md)
 - [After a mere restart, the leader waited for dead workers for ever](bugs/controller-disks/unrecorded-term-makes-leader-wait-for-dead-workers.md)
+- [After an upgrade from 0.2.0 with two lost disks, an old table was served as current](bugs/controller-disks/upgrade-serves-an-old-table-as-current.md)
 - [The upgrade took a worker without its disk for the witness](bugs/controller-disks/upgrade-takes-an-empty-namesake-for-the-witness.md)
+- [Every leader exited on the records of an earlier build of format 10](bugs/controller-disks/upgrade-within-format-10-ends-every-controller.md)
 - [Adding a worker to end a drain stopped all saving](bugs/controller-disks/waiting-drain-stops-saving-when-a-worker-is-added.md)
+- [A cluster on YARN was ended, with its data, though nobody had asked](bugs/controller-disks/yarn-ends-a-cluster-that-has-saved-data.md)
 
 ## Bugs: [Too few copies](bugs/copies/README.md)
 
 - [A checkpoint of many segments could not be restored](bugs/copies/checkpoint-of-many-segments-cannot-be-restored.md)
+- [Copies of a damaged file overtook each other for ever](bugs/copies/copies-overtake-each-other-at-a-damaged-file.md)
+- [A copy of a cluster of 0.2.0, or one on another machine, destroyed its original](bugs/copies/copy-for-trying-the-upgrade-destroys-the-original.md)
 - [The leader ignored the report of a copy that broke off](bugs/copies/copy-that-breaks-off-is-not-reported.md)
 - [A serving job built on a corrupt file in `--checkpoints`](bugs/copies/corrupt-file-in-checkpoint-store.md)
 - [A worker that is cut off is waited for by every file, job and table](bugs/copies/cut-off-worker-is-waited-for-once-per-file.md)
@@ -314,33 +339,43 @@ This page is written by journal/make-index.
 - [A disk that failed under a live worker was never repaired](bugs/copies/dead-disk-is-never-repaired.md)
 - [A drain gave up a version that had two good copies](bugs/copies/drain-gives-up-a-version-with-two-good-copies.md)
 - [A drain took a published table from three copies to one](bugs/copies/drain-takes-table-down-to-one-copy.md)
+- [A drain waited for a version that workers and store had both lost](bugs/copies/drain-waits-for-a-version-that-the-store-lost.md)
+- [An emptied store never got a table of 0.2.0 again](bugs/copies/emptied-store-never-gets-an-upgraded-table-again.md)
 - [A failed job could not be backed up after its controllers had lost its jar](bugs/copies/failed-job-cannot-be-backed-up-after-disk-loss.md)
 - [A failing holder made the other workers look cut off](bugs/copies/failing-holder-makes-others-look-cut-off.md)
 - [With every disk full, a job that could not load took too long to say so](bugs/copies/full-disks-are-reported-too-late.md)
+- [A job whose result found no room waited for half an hour or more](bugs/copies/full-disks-hold-a-result-for-half-an-hour.md)
 - [A rollback gave up a graph whose workers were being drained](bugs/copies/graph-rollback-gives-up-a-graph-that-is-being-drained.md)
 - [A table was published with one copy after broken paths had healed](bugs/copies/healed-cut-leaves-one-copy.md)
 - [A hung disk held up a load for ever](bugs/copies/hung-disk-in-load-hangs-job.md)
 - [An interrupted fault check filled the machine's own disk](bugs/copies/interrupted-check-fills-the-machines-disk.md)
 - [A job failed for full disks before it had tried the one with room](bugs/copies/job-fails-before-it-has-tried-every-disk.md)
+- [What 0.2.0 restored has no store after the upgrade either](bugs/copies/job-restored-before-the-upgrade-never-gets-the-store.md)
 - [Nothing could be saved where a file system has large blocks](bugs/copies/large-block-file-system-saves-nothing.md)
 - [A large lookup failed on healthy disks](bugs/copies/large-lookup-fails-on-healthy-disks.md)
+- [Updates were acknowledged on top of files that a slow disk had lost](bugs/copies/late-listing-hides-lost-files.md)
 - [A job whose members' disks all fail cannot save](bugs/copies/members-disks-all-fail.md)
 - [A new leader let a serving job go down to one copy](bugs/copies/new-leader-forgets-three-copies.md)
 - [Notice on a slow link lost a table](bugs/copies/notice-on-a-slow-link-loses-a-table.md)
+- [Notice to all workers but one lost a serving job](bugs/copies/notice-to-all-but-one-loses-a-serving-job.md)
 - [Notice to all workers saved nothing](bugs/copies/notice-to-all-workers-saves-nothing.md)
 - [Copies went only to a job's own workers](bugs/copies/one-copy-on-four-workers.md)
 - [One faulty worker among those that stay stopped a hand-over](bugs/copies/one-faulty-stayer-stops-the-hand-over.md)
 - [On three workers, publishing waits for a full disk](bugs/copies/publishing-waits-for-a-left-out-full-disk.md)
 - [Copies were left on one machine or in one rack](bugs/copies/rack-label-puts-copies-on-one-machine.md)
+- [On three workers, reads wait for one full disk](bugs/copies/reads-wait-for-a-third-disk.md)
 - [A job stayed stuck although a hung disk had recovered](bugs/copies/recovered-disk-does-not-unblock-service.md)
 - [Resets of the leader's connections made a repair leave two copies](bugs/copies/resets-make-repair-drop-a-copy.md)
 - [A restore never gave up on an unreadable disk](bugs/copies/restore-never-gives-up-on-an-unreadable-disk.md)
 - [A restore never gave up while one disk hung](bugs/copies/restore-never-gives-up-on-hung-disk.md)
+- [A job called its input saved before its store had it](bugs/copies/saved-input-is-announced-before-the-store-has-it.md)
 - [Checkpoints were saved on top of a file that was gone](bugs/copies/saves-on-top-of-lost-file.md)
+- [Silent workers stranded a job whose store was sound](bugs/copies/silent-workers-strand-a-job-with-a-sound-store.md)
 - [Over a slow link, a large new file was copied again and again](bugs/copies/slow-copy-is-begun-again-for-ever.md)
 - [A slow link passed for a cut, and a table was published with one copy](bugs/copies/slow-link-leaves-one-copy.md)
 - [A checkpoint was not repaired while its job reloaded](bugs/copies/slow-recoveries-leave-checkpoint-unrepaired.md)
 - [A worker that was crowded out of a slow link passed for cut off](bugs/copies/slower-link-leaves-two-copies.md)
+- [Updates and tables were confirmed on leavers alone](bugs/copies/table-is-published-onto-leavers-alone.md)
 - [One machine's fault ended a job](bugs/copies/two-full-disks-fail-job.md)
 - [Two hung disks stopped a serving job](bugs/copies/two-hung-disks-stop-service.md)
 - [An update on top of a file under repair was lost with two disks](bugs/copies/update-on-a-file-under-repair-is-lost-with-two-disks.md)
@@ -355,17 +390,21 @@ This page is written by journal/make-index.
 - [Cluster directories were readable by every user](bugs/credentials/cluster-directory-is-readable-by-everyone.md)
 - [`cluster init` and `cluster up` overwrote keys](bugs/credentials/cluster-init-overwrites-keys.md)
 - [A folder beside `--state` opened a debugger port](bugs/credentials/debug-folder-beside-state-opens-debugger.md)
+- [A lost new secret keeps the dashboard's token for ever](bugs/credentials/lost-new-secret-keeps-the-token-for-ever.md)
 - [Another holder of the same name hid a warning of expiry](bugs/credentials/namesake-hides-warning-of-expiry.md)
 - [Every user of a machine could read the recording of `profile`](bugs/credentials/profile-is-readable-by-every-user.md)
-- [Python and HTTP clients trust a revoked node](bugs/credentials/python-trusts-a-revoked-node.md)
+- [Clients took a revoked node for a controller](bugs/credentials/python-trusts-a-revoked-node.md)
 - [A reader could fail a serving job with long names](bugs/credentials/read-role-fails-serving-job-with-long-service-names.md)
+- [`cluster renew` could not replace damaged credentials](bugs/credentials/renew-refuses-damaged-credentials.md)
 - [Revoking a directory left its earlier credentials valid](bugs/credentials/revoke-by-directory-misses-replaced-credentials.md)
 - [Revoking by name called valid credentials invalid](bugs/credentials/revoke-by-name-calls-valid-credentials-invalid.md)
 - [Revoking left HTTP connections open](bugs/credentials/revoke-leaves-http-connections-open.md)
+- [Revoking a directory missed copied credentials of another name](bugs/credentials/revoke-misses-copied-credentials-of-another-name.md)
 - [Revoking a directory missed credentials that lay between two copies](bugs/credentials/revoke-misses-credentials-between-two-copies.md)
 - [Revoking a directory missed credentials that a copy had replaced](bugs/credentials/revoke-misses-credentials-replaced-by-copy.md)
 - [A revoked controller could lead on an outside ensemble](bugs/credentials/revoked-controller-takes-the-seat.md)
-- [A revoked node keeps the dashboard's token](bugs/credentials/revoked-node-keeps-the-dashboards-token.md)
+- [A revoked node kept the dashboard's token and ZooKeeper's password](bugs/credentials/revoked-node-keeps-the-dashboards-token.md)
+- [Revoking from an older copy of the authority locked the cluster out](bugs/credentials/revoking-from-an-older-authority-locks-out-the-cluster.md)
 - [One slow connection without credentials kept a controller out of the ensemble](bugs/credentials/stranger-blocks-election-port.md)
 - [A stranger could exhaust an executor's memory](bugs/credentials/stranger-exhausts-executor-memory.md)
 - [`status --token` exited with 2 for a client's role](bugs/credentials/token-without-role-exits-with-2.md)
@@ -387,9 +426,11 @@ This page is written by journal/make-index.
 
 ## Bugs: [The frontier](bugs/frontier/README.md)
 
+- [Any user of a controller's machine could read or delete a frontier](bugs/frontier/any-local-user-can-delete-queues.md)
 - [A busy machine still cancelled a slow crawler's call](bugs/frontier/busy-machine-cancels-slow-crawlers-call.md)
 - [A gateway that was cut off deleted later URLs](bugs/frontier/cut-off-gateway-deletes-later-urls.md)
 - [Many filtered counts held up another client's listing](bugs/frontier/filtered-counts-hold-up-listings.md)
+- [A late repeat of an old completion ended another crawler's lease](bugs/frontier/forgotten-completion-ends-a-lease.md)
 - [The frontier accepted another certificate's key](bugs/frontier/frontier-accepts-key-of-another-certificate.md)
 - [One answer had more than `max_urls_per_queue`](bugs/frontier/frontier-answer-exceeds-max-urls-per-queue.md)
 - [One bad URL ended a stream](bugs/frontier/frontier-bad-url-ends-the-stream.md)
@@ -400,6 +441,7 @@ This page is written by journal/make-index.
 - [A repeated completion undid a later one](bugs/frontier/frontier-repeat-undoes-later-completion.md)
 - [A repeat with its metadata in another order was taken as new](bugs/frontier/frontier-repeat-with-reordered-metadata.md)
 - [Two frontiers with one submission number had one gateway](bugs/frontier/frontiers-with-one-submission-share-a-gateway.md)
+- [A gateway never took up a renewed certificate](bugs/frontier/gateway-keeps-an-old-certificate.md)
 - [A gateway that was cut off did not learn that its crawler had left](bugs/frontier/gateway-misses-that-crawler-left.md)
 - [A frontier setting that was given up could displace a later one](bugs/frontier/given-up-setting-displaces-a-later-one.md)
 - [NaN was the greatest rank in the frontier](bugs/frontier/nan-is-the-greatest-rank.md)
@@ -421,6 +463,7 @@ This page is written by journal/make-index.
 - [Anchor text became part of an id](bugs/input/anchor-text-becomes-part-of-the-id.md)
 - [`--attach` guessed which arguments are relative paths](bugs/input/attach-depends-on-files-in-working-directory.md)
 - [A bad record was taken for a missing file, and a wrong path for an outage](bugs/input/bad-record-is-taken-for-a-missing-file.md)
+- [Bars in titles hid the separator](bugs/input/bars-in-titles-hide-the-separator.md)
 - [A bracket in an input's path made the check for mounts quadratic](bugs/input/brackets-and-empty-directories-stall-load.md)
 - [`--by host` gave other hosts and counts on a saved graph](bugs/input/by-host-bad-records-differ.md)
 - [`--by host` on a saved graph counted tables for every page](bugs/input/by-host-of-saved-graph-is-refused.md)
@@ -428,6 +471,9 @@ This page is written by journal/make-index.
 - [Files that only seemed empty were taken for no data](bugs/input/changes-cut-to-no-bytes-are-ignored.md)
 - [`--changes-since` missed that an Iceberg table was replaced](bugs/input/changes-since-misses-that-iceberg-table-was-replaced.md)
 - [`--changes-since` refused an overwrite that only adds](bugs/input/changes-since-refuses-overwrite-that-only-adds.md)
+- [Changes without the column of --where were dropped](bugs/input/changes-without-the-column-of-where-are-dropped.md)
+- [A column named page swapped ids and values](bugs/input/column-named-page-swaps-ids-and-values.md)
+- [A comma in a later field hid the tabs](bugs/input/comma-in-a-later-field-hides-the-tabs.md)
 - [Commas in the first URL became the separator](bugs/input/commas-in-the-first-url-become-the-separator.md)
 - [A comment after a seed made it a set](bugs/input/comment-after-a-seed-makes-it-a-set.md)
 - [What is not text was read as text if it was compressed](bugs/input/compressed-utf16-is-read-as-garbage.md)
@@ -435,6 +481,8 @@ This page is written by journal/make-index.
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](bugs/input/crc-file-is-ignored-for-zstd.md)
 - [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
 - [Days of changes added up if their names did not end in the date](bugs/input/dated-changes-add-up.md)
+- [Days under other names added up](bugs/input/days-under-other-column-names-add-up.md)
+- [A decimal partition became a double](bugs/input/decimal-partition-becomes-a-double.md)
 - [dedup counted case and punctuation in some scripts](bugs/input/dedup-counts-case-and-punctuation-in-some-scripts.md)
 - [dedup grouped texts that were cut short or missing](bugs/input/dedup-groups-texts-that-were-cut-or-missing.md)
 - [dedup made unsigned ids negative](bugs/input/dedup-makes-unsigned-ids-negative.md)
@@ -442,6 +490,7 @@ This page is written by journal/make-index.
 - [A commit during the listing was called damage](bugs/input/delta-commit-during-listing-is-called-damage.md)
 - [A directory's name replaced a file's own column](bugs/input/directory-above-the-input-replaces-its-column.md)
 - [`link/../x` named another file than it does to the system](bugs/input/dot-dot-after-symlink-names-another-directory.md)
+- [An edit that kept size and time mixed two versions of a file](bugs/input/edit-that-keeps-size-and-time.md)
 - [Marks around text became part of an id](bugs/input/end-of-file-mark-joins-the-last-id.md)
 - [Escapes beyond ASCII stayed in the value of a directory](bugs/input/escaped-partition-value-beyond-ascii-is-misread.md)
 - [A file with a glob's own name hid all that the glob matched](bugs/input/file-named-like-the-glob-hides-matches.md)
@@ -452,6 +501,7 @@ This page is written by journal/make-index.
 - [Globs read other files than they named](bugs/input/glob-matches-other-files.md)
 - [A glob with a final slash also read plain files](bugs/input/glob-with-final-slash-reads-files.md)
 - [`graph load` and sets of seeds missed the id `2.0`](bugs/input/graph-load-misses-whole-float-ids.md)
+- [A graph of hosts took changes of pages](bugs/input/graph-of-hosts-takes-pages.md)
 - [Files named `*.tsv.gzip` were split at spaces](bugs/input/gzip-suffix-is-not-understood.md)
 - [A hidden file made a list of vertices pass for edges](bugs/input/hidden-file-spoils-common-crawl-layout.md)
 - [Iceberg's position deletes were ignored under a path beyond ASCII](bugs/input/iceberg-deletes-are-ignored-under-a-path-beyond-ascii.md)
@@ -459,6 +509,7 @@ This page is written by journal/make-index.
 - [Data was read again for each file of equality deletes](bugs/input/iceberg-rereads-data-for-each-equality-delete.md)
 - [Import dropped links for weights that no job used](bugs/input/import-drops-links-for-unused-weights.md)
 - [`--internal-weight` refused a negative column that it does not use](bugs/input/internal-weight-refuses-an-unused-column.md)
+- [IS NOT NULL no longer dropped null links](bugs/input/is-not-null-no-longer-drops-null-links.md)
 - [A field of the links that first showed after line 100 failed `--where`](bugs/input/json-field-of-links-after-line-100-is-a-bad-record.md)
 - [A field of the links that first showed after line 100 failed `--columns` and `--skip-if`](bugs/input/json-link-member-after-line-100-is-bad.md)
 - [`URL` replaced `url` in a line of JSON](bugs/input/json-member-in-other-case-replaces-the-column.md)
@@ -466,15 +517,23 @@ This page is written by journal/make-index.
 - [`--latest-by` compared times with `+0100` as text](bugs/input/latest-by-ignores-offset-without-colon.md)
 - [Times that sort rightly were refused](bugs/input/latest-by-refuses-times-that-sort-rightly.md)
 - [`--latest-by` took quadratic time](bugs/input/latest-by-takes-quadratic-time.md)
+- [Different binary values compared as equal](bugs/input/latest-by-ties-different-binary-versions.md)
 - [The event `loaded` counted no bad records if ids were numbers](bugs/input/loaded-event-counts-no-bad-records.md)
+- [A lone column named invalid was taken for ids](bugs/input/lone-column-named-weight-or-invalid-is-taken-for-ids.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](bugs/input/long-file-name-fails-on-crc.md)
 - [A mistyped glob over many empty directories timed out](bugs/input/mistyped-glob-over-empty-directories-times-out.md)
 - [A night without changes was refused for a table](bugs/input/night-without-changes-is-refused-for-a-table.md)
 - [The nightly example failed on one `mailto:` link](bugs/input/nightly-example-fails-on-mailto.md)
+- [Normalizing a list removed another page](bugs/input/normalize-on-a-raw-graph-removes-another-page.md)
 - [A .npy file of no bytes was skipped](bugs/input/npy-cut-to-no-bytes-is-skipped.md)
+- [Null was true in formulas](bugs/input/null-is-true-in-formulas.md)
+- [A number was compared with a date as text](bugs/input/number-is-compared-with-a-date-as-text.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
+- [One odd id stopped a removal](bugs/input/one-odd-id-stops-a-removal.md)
 - [An ORC page without links failed the job](bugs/input/orc-page-without-links-fails-the-job.md)
+- [Another column of dates split a day of changes](bugs/input/other-date-column-splits-a-day-of-changes.md)
 - [An outage of the job's store failed a restore that had copied everything](bugs/input/outage-of-input-store-fails-restore.md)
+- [An outer directory made an older day win](bugs/input/outer-directory-makes-an-older-day-win.md)
 - [A `--start` file with spaces beside its tabs was ignored](bugs/input/padded-start-file-is-ignored.md)
 - [A Parquet file that was cut to `PAR1` was read as text](bugs/input/parquet-cut-to-its-magic-is-read-as-text.md)
 - [Parquet decimals lost digits when read as text](bugs/input/parquet-decimals-lose-digits-as-text.md)
@@ -488,11 +547,16 @@ This page is written by journal/make-index.
 - [A recovery needed a file of metadata that later commits delete](bugs/input/recovery-needs-iceberg-metadata-that-commits-delete.md)
 - [Redirects under `new_url,old_url` were applied backwards](bugs/input/redirects-from-new-to-old.md)
 - [The header of the redirects was read as a redirect](bugs/input/redirects-header-is-read-as-data.md)
+- [Relative links of WAT missed their pages](bugs/input/relative-links-of-wat-miss-their-pages.md)
+- [Relative links with spaces missed their pages](bugs/input/relative-links-with-spaces-miss-their-pages.md)
 - [Removed ids that matched nothing went unnoticed](bugs/input/removed-ids-that-match-nothing-go-unnoticed.md)
+- [Lists and changes missed the pages of a normalized graph](bugs/input/removed-is-not-normalized-on-a-kept-graph.md)
+- [A renamed member in changes wiped links](bugs/input/renamed-member-in-changes-wipes-links.md)
+- [A renamed single target wiped links](bugs/input/renamed-single-target-wipes-links.md)
 - [A long list of repeated absent seeds took quadratic time](bugs/input/repeated-absent-seeds-take-quadratic-time.md)
 - [A Slurm job that was requeued failed as bad input](bugs/input/requeued-slurm-job-fails-as-bad-input.md)
 - [Named row numbers of pandas displaced the columns](bugs/input/row-numbers-of-pandas-displace-the-columns.md)
-- [Row numbers without a header were read as sources](bugs/input/row-numbers-without-a-header.md)
+- [Row numbers without a header were read as sources, or as a dimension](bugs/input/row-numbers-without-a-header.md)
 - [A load gave one saved graph's names another's links](bugs/input/saved-graph-replaced-during-load-mixes-graphs.md)
 - [A recovery mixed a saved graph with its replacement](bugs/input/saved-graph-replaced-under-a-job.md)
 - [Seeds under `set=a/` and `set=b/` were ranked as one set](bugs/input/seeds-of-several-sets-are-ranked-as-one.md)
@@ -501,8 +565,9 @@ This page is written by journal/make-index.
 - [A space in a time hid the separator](bugs/input/space-in-a-timestamp-hides-the-separator.md)
 - [A store's failure at submission was reported as bad input](bugs/input/store-outage-at-submit-is-bad-input.md)
 - [A table that had moved to Iceberg was read by its old Delta log](bugs/input/table-moved-to-iceberg-is-read-as-old-delta.md)
+- [A test of a null list kept the record](bugs/input/test-of-a-null-list-keeps-the-record.md)
 - [Tab-separated files were split at spaces](bugs/input/tsv-empty-field-shifts-columns.md)
-- [Lines of TSV output were read back as comments](bugs/input/tsv-output-loses-lines-when-read-back.md)
+- [TSV output was not read back as it was written](bugs/input/tsv-output-loses-lines-when-read-back.md)
 - [An unfinished directory of vertices and edges was read](bugs/input/uncommitted-vertices-and-edges-are-read.md)
 - [The remains of an unfinished `hdfs dfs -put` were read](bugs/input/unfinished-hadoop-copy-is-read.md)
 - [`S3://bucket/x` named a local directory](bugs/input/upper-case-scheme-names-a-directory.md)
@@ -510,12 +575,15 @@ This page is written by journal/make-index.
 - [A list of vertices was misread](bugs/input/vertex-list-is-misread.md)
 - [WAT pages in angle brackets, and long `data:` links](bugs/input/wat-page-in-angle-brackets.md)
 - [A WAT response without links failed the job](bugs/input/wat-response-without-links-fails-the-job.md)
+- [A week number made last year win](bugs/input/week-number-makes-last-year-win.md)
 - [Weights that --columns left out got no note](bugs/input/weighted-run-ignores-weight-column-silently.md)
 - [Two numbers of JSON or CSV were compared as text](bugs/input/where-compares-json-numbers-as-text.md)
 - [A 32-bit 0.7 failed `>= 0.7`](bugs/input/where-misses-equal-float32.md)
 - [A condition on links dropped the pages of a file without links](bugs/input/where-on-links-drops-json-pages.md)
+- [A condition skipped files of removed pages and redirects](bugs/input/where-skips-files-of-removed-and-redirects.md)
 - [A condition on links was tried on each page's first link alone](bugs/input/where-tests-only-first-json-link.md)
 - [Each branch of a `CASE` doubled the time to check it](bugs/input/where-with-long-case-never-ends.md)
+- [A whole float of JSON was another page](bugs/input/whole-float-of-json-is-another-page.md)
 - [A zeroed compressed file was taken for empty, or for one bad record](bugs/input/zeroed-compressed-file-is-skipped.md)
 
 ## Bugs: [Whether a job goes on](bugs/job-fate/README.md)
@@ -527,18 +595,24 @@ This page is written by journal/make-index.
 - [Finished parts of the output did not count as progress](bugs/job-fate/finished-parts-are-no-progress.md)
 - [A worker was left out for another's full disk](bugs/job-fate/full-disk-leaves-out-the-wrong-worker.md)
 - [A job started again on the tables of the checkpoint that it had given up](bugs/job-fate/given-up-checkpoint-is-restored-under-round-0.md)
+- [PageRank does not end under a kill every few seconds](bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md)
 - [A job without checkpoints waited for a slow machine to its end](bugs/job-fate/job-without-checkpoints-keeps-slow-machine.md)
 - [A job without checkpoints could start again without end](bugs/job-fate/job-without-checkpoints-starts-again-without-end.md)
 - [A worker that lagged by less than the margin was never left out](bugs/job-fate/lagging-worker-is-never-left-out.md)
 - [A recovery needed more room than the run](bugs/job-fate/long-history-fails-job-after-recovery.md)
+- [`lost_seconds` left out time without a leader, and loading that was done again](bugs/job-fate/lost-seconds-leave-out-outages-and-repeated-loading.md)
 - [A move waited for a checkpoint that needed the move](bugs/job-fate/move-waits-for-stuck-checkpoint.md)
+- [A job that should fail went on trying while leaders kept changing](bugs/job-fate/new-leader-forgets-failed-attempts.md)
+- [One disk that was short of room made every worker drop its parsed input](bugs/job-fate/one-full-disk-drops-all-parsed-input.md)
 - [A process could die at its start, while two threads set up logging](bugs/job-fate/process-dies-at-start-in-logger-race.md)
 - [A restored job that no longer served was recomputed from nothing](bugs/job-fate/restored-job-that-no-longer-serves-is-recomputed.md)
 - [On over 20 workers, one that returned stayed idle](bugs/job-fate/returning-worker-is-never-taken-in.md)
+- [On a saturated network, healthy workers are left out as slow](bugs/job-fate/saturated-network-names-healthy-workers.md)
 - [A short network outage suspended most workers](bugs/job-fate/short-network-outage-suspends-most-workers.md)
 - [A very slow worker delays each of a series of short jobs](bugs/job-fate/slow-worker-delays-each-short-job.md)
 - [A slow worker with more threads than the others was never left out](bugs/job-fate/slow-worker-with-more-threads-is-never-left-out.md)
 - [An outage of the checkpoints' store doubled every count](bugs/job-fate/store-outage-doubles-word-counts.md)
+- [The test of the back-off failed with one seed in five](bugs/job-fate/test-of-back-off-depends-on-its-seed.md)
 - [Workers that kept restarting or pausing starved a job](bugs/job-fate/two-flapping-workers-starve-job.md)
 - [Rows of two plans of one load were mixed](bugs/job-fate/two-plans-of-one-load-mix.md)
 - [A warm-up read rows that the load had deleted](bugs/job-fate/warm-up-on-dropped-rows-fails-job.md)
@@ -609,6 +683,7 @@ This page is written by journal/make-index.
 - [A leader without the mount made the job's checkpoint directory on its own disk](bugs/mounts/checkpoint-directory-under-empty-mount-point.md)
 - [An emptied S3 prefix passed for a missing mount](bugs/mounts/emptied-s3-prefix-passes-for-missing-mount.md)
 - [An executor that had lost its mount took the checkpoint for lost](bugs/mounts/executor-without-mount-takes-checkpoint-for-lost.md)
+- [`generate` wrote under a bare mount point](bugs/mounts/generate-writes-under-a-bare-mount-point.md)
 - [A `file:` URI from the Java client skipped the checks for a missing mount](bugs/mounts/java-file-uri-skips-mount-checks.md)
 - [An input that was mounted late on every machine failed its job](bugs/mounts/late-mount-everywhere-fails-job.md)
 - [A mount that was late on every machine failed a job that had not loaded](bugs/mounts/late-mount-fails-job-that-has-not-loaded.md)
@@ -666,12 +741,14 @@ This page is written by journal/make-index.
 ## Bugs: [Output](bugs/output/README.md)
 
 - [A job could not be cancelled while its output store hung](bugs/output/cancel-hangs-on-hung-output-store.md)
+- [A resumed commit replaced a later output once an earlier claim had been cancelled](bugs/output/cancelled-earlier-claim-lets-resume-replace-a-later-output.md)
 - [A commit was finished over old parts that had been copied back](bugs/output/commit-mixes-parts-copied-back-without-marker.md)
 - [dedup failed at its end on an id that the output cannot hold](bugs/output/dedup-fails-at-its-end-on-an-id-that-the-output-cannot-hold.md)
 - [An export lost the names of columns](bugs/output/export-loses-column-names.md)
 - [An export wrote line breaks in ids as they were](bugs/output/export-writes-line-breaks-of-ids.md)
 - [A commit that stopped half way left neither output](bugs/output/failed-commit-destroys-old-output.md)
 - [After a failed commit on S3, the repeated command was refused](bugs/output/failed-commit-on-s3-refuses-the-repeated-command.md)
+- [A failed commit replaced a later output](bugs/output/failed-commit-replaces-a-later-output.md)
 - [`generate --part` deleted other programs' files](bugs/output/generate-part-deletes-spark-file.md)
 - [A glob was refused because of the job's own output](bugs/output/glob-is-refused-for-the-jobs-own-output.md)
 - [A glob left out an unfinished output, or was refused for the job's own](bugs/output/glob-leaves-out-uncommitted-named-output.md)
@@ -680,6 +757,7 @@ This page is written by journal/make-index.
 - [A kept part no longer matched the kernel's other output](bugs/output/kept-part-misaligns-two-outputs.md)
 - [A commit replaced a user's file that had appeared meanwhile](bugs/output/later-file-is-replaced-by-a-commit.md)
 - [A file name that was too long was waited for as an outage](bugs/output/long-output-name-is-waited-for.md)
+- [The next job deleted a failed commit](bugs/output/next-job-deletes-a-failed-commit.md)
 - [A user's directory named `_staging-20270105` was deleted](bugs/output/output-deletes-users-staging-directory.md)
 - [`--overwrite` replaced an input that was named through another connector](bugs/output/overwrite-replaces-input-through-viewfs-fallback.md)
 - [`--overwrite` replaced files that the job had read](bugs/output/overwrite-replaces-subdirectory-of-input.md)
@@ -688,12 +766,14 @@ This page is written by journal/make-index.
 - [Some commits knew their moved parts only by name and length](bugs/output/parts-known-only-by-name-and-length.md)
 - [A restored job replaced a later output](bugs/output/restored-job-replaces-a-later-output.md)
 - [`resume` replaced a later job's output](bugs/output/resume-replaces-later-jobs-output.md)
+- [An outage of 20 s failed a commit](bugs/output/short-outage-fails-a-commit.md)
 - [An export failed over a slow link](bugs/output/slow-link-fails-export.md)
 - [A stray file failed a job at its end](bugs/output/stray-file-fails-finished-job.md)
 - [Another job's unfinished output beside the input failed a recovery](bugs/output/uncommitted-output-fails-recovery.md)
 
 ## Bugs: [HDFS and S3](bugs/stores/README.md)
 
+- [A store that could not be read passed for a damaged one](bugs/stores/absent-datanodes-pass-for-a-damaged-store.md)
 - [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
 - [A damaged copy in the store stayed "current"](bugs/stores/damaged-copy-in-the-store-stays-current.md)
 - [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)
@@ -707,9 +787,11 @@ This page is written by journal/make-index.
 - [A silent DataNode stalled erasure-coded input again and again](bugs/stores/hdfs-silent-datanode-stalls-erasure-coded-input.md)
 - [An HDFS file that was never closed was read in part](bugs/stores/hdfs-unclosed-file-is-read-in-part.md)
 - [A killed backup filled its deleted directory again](bugs/stores/killed-backup-refills-the-deleted-directory.md)
+- [A late delete could remove a later output on some S3 stores](bugs/stores/late-delete-on-a-store-without-conditions.md)
 - [A short outage used up a job's attempts](bugs/stores/late-hdfs-after-power-loss-fails-job.md)
 - [A move waited 30 s for a store that it did not need](bugs/stores/move-waits-for-a-silent-store.md)
 - [One worker without the store stopped all updates](bugs/stores/one-worker-without-the-store-stops-all-updates.md)
+- [A paused backup replaced a later one](bugs/stores/paused-backup-replaces-a-later-backup.md)
 - [`plan` exited with 1 for a mistyped bucket](bugs/stores/plan-exits-with-1-for-mistyped-bucket.md)
 - [A restored job forgot its inferred options](bugs/stores/restore-forgets-inferred-options.md)
 - [A restore made a directory outside --checkpoints](bugs/stores/restore-makes-a-directory-outside-checkpoints.md)

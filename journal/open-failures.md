@@ -9,7 +9,10 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - `restore --jar` [cannot check codecs that are written by hand](decisions/schemas.md).
 - An id that the output cannot hold is found only at the output if it comes from a saved graph of 0.1.0.
 - `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
-- `inlinks --publish` fails at its end if one row takes over 4 MiB.
+- A job of 0.2.0 that resumes after the upgrade reads its changes, WAT links and JSON floats by the new rules.
+- `id|id|title`, with text ids that are no URLs and differing numbers of bars, needs `--separator`. Float ids in sets of seeds and in `graph load` may be read as `2.0`.
+- With `--changes`, `--normalize` on a graph that is not normal still normalizes `--removed`, as in 0.2.0.
+- These are refused: sets of seeds in Parquet or JSON without weights, versions such as `9e10` in `--latest-by`, `IS NULL` on a struct, Common Crawl's names in `graph load`, and `--start` from a frame whose index is named `urls` or `nodes`.
 - A stall can cancel a slow crawler's call within its first MiB.
 - A frame that is staged on HDFS or S3 has that place's permissions. Without `/proc`, a frontier admits every local user. A dashboard on loopback shows job names, aggregates and hot keys to every local user.
 - A client that meets a revoked node before any valid one, and has no note of it, trusts it. Programs such as curl must check `GET /v1/revoked` themselves.
@@ -29,6 +32,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 ## Other leads
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
+- Spark's times in ORC may be in its JVM's zone.
 - **Seen:** `--attach --rerun` does not run a failed job again if its commit was given up.
 - A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.

@@ -36,7 +36,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 26 | `--attach` ignores the tables that a job read | Fixed: [entry](../bugs/clients/attach-misses-changed-scores.md), `RetriesTest` |
 | 27 | `--attach` succeeds for a lost version | Fixed: [entry](../bugs/clients/attach-succeeds-for-a-lost-graph.md), `RetriesTest` |
 | 28 | Row numbers pass for sources or a dimension | Fixed where the lines can tell: [entry](../bugs/input/row-numbers-without-a-header.md), `AmbiguousTextTest`. Open where they are also an ordinary graph: `rowNumbersOfAShortPathAreNotTakenForSources` |
-| 29 | A list in another spelling removes nothing | Fixed: [entry](../bugs/input/removed-is-not-normalized-on-a-kept-graph.md), `KeptGraphsTest`. That seeds and removed pages are not redirected is documented and unchanged; by reading, notes count those that match nothing |
+| 29 | A list in another spelling removes nothing | Fixed: [entry](../bugs/input/removed-is-not-normalized-on-a-kept-graph.md), `KeptGraphsTest`. That seeds and removed pages are not redirected is documented and unchanged; by reading, notes count those that match nothing. A graph of 0.2.0 must be imported again |
 | 30 | Features of lake tables never ran | Not reproduced: tables from deltalake 1.5.0, written with mapping by id and by name, and after a merge, a compaction and a restore, were read rightly. No real writer was at hand for V2 checkpoints, or Iceberg's name mappings, defaults and equality deletes. Real WAT was not run |
 | 31 | Bytes changed in memory in a load of 40B links | No time: that size cannot run here. By reading, [the suspect copies are gone, and blocks have checksums](../bugs/input/small-blocks-are-read-with-zeroed-words.md) |
 | 32 | `lost_seconds` is too low | Fixed: [entry](../bugs/job-fate/lost-seconds-leave-out-outages-and-repeated-loading.md), `CostOfFaultsTest`, `StoredLoadTest`. No time for `removed_by_where` of skipped files |
@@ -73,10 +73,10 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 63 | A leak is taken for absent workers | No bug, by reading: nothing can tell the two apart until the room is back. The job says what it waits for, and fails if it then runs out again |
 | 64 | `plan` does not count all memory | No time |
 | 65 | Renumbering beyond the heap all but hangs | Open: `StepFunctionTest.renumberingBeyondTheHeapDoesNotReadTheDiskForEachFewLinks`. No fix was built; it needs a join in several passes |
-| 66 | A job fails at its end for a large row or an unwritable id | Open, with no test, for a row over 4 MiB and saved graphs of 0.1.0. In a run, `inlinks` refused a row of 6 MB and named its page. Its one pass is the first to know that length |
+| 66 | A job fails at its end for a large row or an unwritable id | Open: `InlinksTest.longSourcesDoNotFailThePublishingAtTheEnd` for a row over 4 MiB. No fix was tried. Saved graphs of 0.1.0 have no test |
 | 67 | A version lost with its store holds up a drain | Fixed: [entry](../bugs/copies/drain-waits-for-a-version-that-the-store-lost.md), `TableVersionsTest.drainDoesNotWaitForAVersionThatTheStoreHasLostToo` |
 | 68 | StormCrawler stalls when its gateway dies | No bug of Tessera's, by reading the manual's account: that client opens no new stream after an error, and no server can keep a dead process's stream. No acknowledged URL is lost. Not run on Storm |
-| 69 | Three tests failed once | Fixed for `crashesWithProgressBetweenThemNeverFailAJob`, most likely by eb0e8ed4: a rare slow start left no progress between two crashes. Seeds 100 to 160 pass. No time for the time-out of `job-that-fits-fails-for-a-neighbours-garbage`. `slow-disk-cancels-slow-crawlers-call` was [a bug](../bugs/frontier/slow-disk-cancels-slow-crawlers-call.md), now fixed |
+| 69 | Three tests failed once | Fixed for `crashesWithProgressBetweenThemNeverFailAJob`, most likely by eb0e8ed4: a rare slow start left no progress between two crashes. Seeds 100 to 160 pass. No time for the time-out of `job-that-fits-fails-for-a-neighbours-garbage`. `slow-disk-cancels-slow-crawlers-call` was [a bug](../bugs/frontier/busy-machine-cancels-slow-crawlers-call.md), now fixed |
 | 70 | The test of the back-off depends on its seed | Fixed: [entry](../bugs/job-fate/test-of-back-off-depends-on-its-seed.md), `OverloadTest` |
 | 71 | Silent DataNodes, and WebHDFS without failover | Fixed for WebHDFS, on a fake server. Four silent DataNodes fail a write by design; the silent NameNode was not run at size |
 | 72 | `kcore` and `walks` never finished at 200M links | Not reproduced: on 200M `web` links, three cores and 10 GB, `kcore` took 84 s, and one walk of length 10 from each page 24 s. The answers were not checked |
@@ -100,7 +100,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 90 | The test of decommissioning was deleted | Fixed: `YarnIT.workerIsGivenBackWhenItsMachineIsToBeDecommissioned` is back. Its command had lacked the ResourceManager's address. Its worker is idle |
 | 91 | Three weakenings were left open | Fixed: `DefaultSeparatorTest` and the case pass; `SavedStateIT.everyReleaseInTheChangelogHasAnArchive` by reading |
 | 92 | A copy of its input stops a serving job of format 5 | Open: `EarlierInputTest.copyNeedsNoConfirmationInFormat5` |
-| 93 | Scenarios that only their author had checked | No bug in four, by reading. `moves_of_the_ledger` could skip faults, and now demands them, but has not run to its end since |
+| 93 | Scenarios that only their author had checked | No bug in four, by reading. `moves_of_the_ledger` could skip faults, and now demands them |
 | 94 | Seed 58116 crashed the check | Fixed in the check, by the record: the seed held on 356f5e24 |
 | 95 | No whole fault check since 05501d78 | Open: [the runs so far](../../verification/faults/results/25a9d41d.md) name what is left |
 | 96 | Newer features met few kinds of fault | Fixed in part, by the record: the scenarios on bad hardware, and rollbacks in `RandomNightsTest`. No time for over five workers, or Python under faults |
@@ -144,3 +144,15 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 134 | `StoredFormatsTest` was fitted to the old bytes | Fixed: `releasedSegmentsAreReadAsTheirRows` reads them in any order |
 | 135 | `InputFuzzTest` skips more | Fixed: `linesThatEndInCrAloneAndASingleQuotedFieldAreRefused`. `CompilerDirectivesTest` is as strict, by reading |
 | 136 | Two paths have only small tests | No time |
+
+## The review's cases that no longer compile
+
+They use internal classes. These tests cover their bugs.
+
+| Case | Test |
+|---|---|
+| `returning-worker-is-never-taken-in` | `JobFateTest.oneReturningWorkerIsTakenInOnALargeCluster` |
+| `short-network-outage-suspends-most-workers` | `JobFateTest.shortNetworkOutageSuspendsNobody` |
+| `large-cluster-refuses-what-plan-accepts` | `GraphTableTest.anEvenGraphFitsManyWorkersThatHaveLittleRoomToSpare` |
+| `large-lookup-fails-on-healthy-disks` | `PublishedInputTest.oneLookupMayTakeLongerThanAHolderHasForARequest` |
+| `small-blocks-are-read-with-zeroed-words` | `LocalFileTest`, `ArchitectureTest.nothingUsesBulkOperationsOfMemorySegments` |
