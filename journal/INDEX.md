@@ -187,6 +187,7 @@ This page is written by journal/make-index.
 - [The client's single jar lacked SLF4J](bugs/clients/client-jar-lacks-slf4j.md)
 - [`cluster up` failed if a state directory was a symbolic link](bugs/clients/cluster-up-fails-for-linked-state-directory.md)
 - [Ordinary columns, and the result of top, were refused](bugs/clients/columns-and-top-are-refused.md)
+- [A delayed cancel of a job that was never admitted reaches the next](bugs/clients/delayed-cancel-of-an-unadmitted-job-reaches-the-next.md)
 - [A delayed HTTP update or cancel reached a later job of that name](bugs/clients/delayed-http-request-reaches-a-later-job.md)
 - [An update that waited at a paused controller counted in a later job](bugs/clients/delayed-update-counts-in-later-job.md)
 - [`DELETE` of a graph dropped a later column](bugs/clients/delete-of-a-graph-drops-a-later-column.md)
@@ -508,6 +509,7 @@ This page is written by journal/make-index.
 - [An Iceberg table's directory was read at a version that its files spoke against](bugs/input/iceberg-directory-is-read-at-a-stale-version.md)
 - [Data was read again for each file of equality deletes](bugs/input/iceberg-rereads-data-for-each-equality-delete.md)
 - [Import dropped links for weights that no job used](bugs/input/import-drops-links-for-unused-weights.md)
+- [An index named `urls` is taken for values](bugs/input/index-named-urls-is-taken-for-values.md)
 - [`--internal-weight` refused a negative column that it does not use](bugs/input/internal-weight-refuses-an-unused-column.md)
 - [IS NOT NULL no longer dropped null links](bugs/input/is-not-null-no-longer-drops-null-links.md)
 - [A field of the links that first showed after line 100 failed `--where`](bugs/input/json-field-of-links-after-line-100-is-a-bad-record.md)
@@ -741,6 +743,7 @@ This page is written by journal/make-index.
 ## Bugs: [Output](bugs/output/README.md)
 
 - [A job could not be cancelled while its output store hung](bugs/output/cancel-hangs-on-hung-output-store.md)
+- [A resumed commit replaces copied parts that have no marker](bugs/output/cancelled-claim-lets-resume-replace-parts-without-a-marker.md)
 - [A resumed commit replaced a later output once an earlier claim had been cancelled](bugs/output/cancelled-earlier-claim-lets-resume-replace-a-later-output.md)
 - [A commit was finished over old parts that had been copied back](bugs/output/commit-mixes-parts-copied-back-without-marker.md)
 - [dedup failed at its end on an id that the output cannot hold](bugs/output/dedup-fails-at-its-end-on-an-id-that-the-output-cannot-hold.md)

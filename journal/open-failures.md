@@ -12,7 +12,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - A job of 0.2.0 that resumes after the upgrade reads its changes, WAT links and JSON floats by the new rules.
 - `id|id|title`, with text ids that are no URLs and differing numbers of bars, needs `--separator`. Float ids in sets of seeds and in `graph load` may be read as `2.0`.
 - With `--changes`, `--normalize` on a graph that is not normal still normalizes `--removed`, as in 0.2.0.
-- These are refused: sets of seeds in Parquet or JSON without weights, versions such as `9e10` in `--latest-by`, `IS NULL` on a struct, Common Crawl's names in `graph load`, and `--start` from a frame whose index is named `urls` or `nodes`.
+- These are refused: sets of seeds in Parquet or JSON without weights, versions such as `9e10` in `--latest-by`, `IS NULL` on a struct, Common Crawl's names in `graph load`, and `--attach` with `s3a://` for a store that was given as `s3://`.
 - A stall can cancel a slow crawler's call within its first MiB.
 - A frame that is staged on HDFS or S3 has that place's permissions. Without `/proc`, a frontier admits every local user. A dashboard on loopback shows job names, aggregates and hot keys to every local user.
 - A client that meets a revoked node before any valid one, and has no note of it, trusts it. Programs such as curl must check `GET /v1/revoked` themselves.
@@ -34,6 +34,9 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - Spark's times in ORC may be in its JVM's zone.
 - **Seen:** `--attach --rerun` does not run a failed job again if its commit was given up.
+- **Seen:** `--where 'status > dst'` silently drops changes that lack `status`, since the comparison names another column too. With text ids, the JSON number `1e9999999999` ends a job with a stack trace.
+- **Seen:** on a busy machine the scenario `steadily_slow_worker` never named its slow worker. `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. Neither cause is known.
+- `cp -r` of a running cluster of 0.2.0 may pass for the original. An outage just after a commit has revoked earlier claims may let its resume replace parts that were copied there.
 - A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.

@@ -100,7 +100,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 90 | The test of decommissioning was deleted | Fixed: `YarnIT.workerIsGivenBackWhenItsMachineIsToBeDecommissioned` is back. Its command had lacked the ResourceManager's address. Its worker is idle |
 | 91 | Three weakenings were left open | Fixed: `DefaultSeparatorTest` and the case pass; `SavedStateIT.everyReleaseInTheChangelogHasAnArchive` by reading |
 | 92 | A copy of its input stops a serving job of format 5 | Open: `EarlierInputTest.copyNeedsNoConfirmationInFormat5` |
-| 93 | Scenarios that only their author had checked | No bug in four, by reading. `moves_of_the_ledger` could skip faults, and now demands them |
+| 93 | Scenarios that only their author had checked | No bug in four, by reading. `moves_of_the_ledger` could skip faults, and now demands them, but has not run to its end since |
 | 94 | Seed 58116 crashed the check | Fixed in the check, by the record: the seed held on 356f5e24 |
 | 95 | No whole fault check since 05501d78 | Open: [the runs so far](../../verification/faults/results/25a9d41d.md) name what is left |
 | 96 | Newer features met few kinds of fault | Fixed in part, by the record: the scenarios on bad hardware, and rollbacks in `RandomNightsTest`. No time for over five workers, or Python under faults |
