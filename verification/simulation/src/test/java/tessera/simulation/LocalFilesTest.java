@@ -3,6 +3,8 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -27,6 +29,7 @@ import tessera.graph.GraphInput;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
+import tessera.protocol.Fault;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -128,6 +131,41 @@ class LocalFilesTest {
 
     await(() -> job.state().stopped());
     assertThat(job.failure().orElseThrow().message()).contains("temporary file", "No space left");
+  }
+
+  @Test
+  void fewSplitsThatFitWithoutADiskDoNotProlongTheWaitForFullOnes() {
+    for (int file = 0; file < 32; file++) {
+      world.shared().put(INPUT + "s/" + file, (file + " 0\n").getBytes(StandardCharsets.UTF_8));
+    }
+    AtomicInteger fitting = new AtomicInteger();
+    world.eventQueue().after(60 * SECOND, () -> fitting.set(6));
+    world.eventQueue().after(120 * SECOND, () -> fitting.set(12));
+    Submission job =
+        submit(
+            (tables, options) -> {
+              GraphInput input =
+                  GraphInput.from(options, GraphInput.Use.SEND_ALONG)
+                      .filter(List.of(), _ -> fitsOrFindsTheDiskFull(fitting));
+              var _ = Graph.declare(tables, "links", input);
+              return _ -> {};
+            },
+            "--input",
+            INPUT + "s");
+
+    world.eventQueue().runFor(180 * SECOND);
+
+    assertThat(job.state()).isEqualTo(JobState.FAILED);
+    assertThat(job.failure().orElseThrow().message()).contains("No space left");
+  }
+
+  private static boolean fitsOrFindsTheDiskFull(AtomicInteger fitting) {
+    if (fitting.getAndDecrement() > 0) {
+      return true;
+    }
+    UncheckedIOException full = new UncheckedIOException(new IOException("No space left"));
+    new Fault.OfDisk(true).tag(full);
+    throw full;
   }
 
   @Test

@@ -32,7 +32,9 @@ import tessera.protocol.Wire;
  *
  * <p>Progress is a round that no attempt has reached before, more of the first load or of the
  * output than any has had, or a serving job that has nothing left to do. Rounds count anew once the
- * job has lost its checkpoint.
+ * job has lost its checkpoint. Between two faults of disks, more of the load is no progress: how
+ * much is read before the first write fails is chance, and a worker that is left out drops it
+ * again.
  *
  * <p>Attempts that may be the job's own fault are recorded, so that they count under the next
  * leader too. That one waits for an outage afresh.
@@ -99,7 +101,13 @@ final class Attempts {
 
   /** Forgets the earlier attempts, if this epoch has got further. */
   void noteProgress(Epoch epoch) {
-    long load = metadata.inputs.get().isEmpty() ? epoch.loadProgress() : Long.MAX_VALUE;
+    noteProgress(epoch, /* mayEndForADisk= */ true);
+  }
+
+  private void noteProgress(Epoch epoch, boolean mayEndForADisk) {
+    boolean afterADisk = !sinceProgress.isEmpty() && isOfADisk(sinceProgress.getLast().end());
+    long partOfLoad = afterADisk && mayEndForADisk ? 0 : epoch.loadProgress();
+    long load = metadata.inputs.get().isEmpty() ? partOfLoad : Long.MAX_VALUE;
     long parts = epoch.finishedParts();
     if (epoch.round() > regainedRound || parts > mostParts) {
       regainedRound = Math.max(regainedRound, epoch.round());
@@ -117,6 +125,10 @@ final class Attempts {
     }
   }
 
+  private static boolean isOfADisk(Attempt.End end) {
+    return end instanceof Attempt.Faults faults && faults.first() instanceof Fault.OfDisk;
+  }
+
   /** The job has got further, or has failed and may be resumed. */
   void forget() {
     sinceProgress.clear();
@@ -129,7 +141,7 @@ final class Attempts {
 
   /** Adds the epoch to the attempts. If the job is to go on, the blame has been laid on return. */
   Decision decide(Epoch epoch, Setback setback) {
-    noteProgress(epoch);
+    noteProgress(epoch, isOfADisk(setback.end()));
     List<String> eligible = health.eligible().stream().map(Member::name).toList();
     int least = Readiness.leastWorkers(metadata);
     sinceProgress.add(
