@@ -127,10 +127,22 @@ final class ColumnParts {
         // A vertex that changes have dropped has lost its name, and its number means nothing now.
         found.andNot(kept.order.missing(values));
       }
+      LongUnaryOperator renumbered =
+          graph.renumbering.isPresent()
+              ? tabulate(idOf, found.stream().mapToLong(index -> values[index]).toArray())
+              : idOf;
       Arrays.setAll(
-          values, index -> found.get(index) ? idOf.applyAsLong(values[index]) : vertices.id(index));
+          values,
+          index -> found.get(index) ? renumbered.applyAsLong(values[index]) : vertices.id(index));
     }
     return values;
+  }
+
+  /** Asks a renumbering for the numbers in order, since it may be on a disk. */
+  private static LongUnaryOperator tabulate(LongUnaryOperator idOf, long[] numbers) {
+    Arrays.sort(numbers);
+    long[] ids = Arrays.stream(numbers).map(idOf).toArray();
+    return number -> ids[Arrays.binarySearch(numbers, number)];
   }
 
   /** A column's bytes, from the value at a position on. */

@@ -2,20 +2,24 @@ package tessera.graph.links;
 
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.LongToIntFunction;
+import java.util.Optional;
 import java.util.stream.LongStream;
+import tessera.core.stage.Task;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.RuleCounts;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
+import tessera.graph.rows.RowSink;
 import tessera.graph.rows.RowWriter;
+import tessera.graph.rows.VertexFunction;
 
 /** Applies {@link LinkRules.Shaping} to the rows of one built partition. */
 public final class RowShaper {
   private static final int BATCH_EDGES = 1 << 12;
+  private static final int[] NO_HOSTS = {};
 
   private final LinkRules.Shaping rules;
-  private final LongToIntFunction hostOf;
+  private final Optional<VertexFunction> hostOf;
   private final RowWriter writer;
   private final long[] sources = new long[BATCH_EDGES];
   private final long[] targets = new long[BATCH_EDGES];
@@ -31,12 +35,12 @@ public final class RowShaper {
 
   private boolean inRow;
   private long source;
-  private int host;
   private boolean hasEdge;
 
   // The current row's distinct targets, and a hash table of their places plus one.
   private long[] distinct = new long[256];
   private double[] greatest = new double[distinct.length];
+  private boolean[] sameHost = new boolean[distinct.length];
   private int[] slotOf = new int[distinct.length];
   private int[] slots = new int[4 * distinct.length];
   private int held;
@@ -44,20 +48,21 @@ public final class RowShaper {
   private long repeats;
   private long internal;
 
-  /** The function gives a negative number for a page without a host. */
-  public RowShaper(LinkRules.Shaping rules, LongToIntFunction hostOf, RowWriter writer) {
+  /** The function is present if hosts matter, and is negative for a page without one. */
+  public RowShaper(LinkRules.Shaping rules, Optional<VertexFunction> hostOf, RowWriter writer) {
     this.rules = rules;
     this.hostOf = hostOf;
     this.writer = writer;
   }
 
   /** Writes all the rows. Every vertex stays one. */
-  public RuleCounts shape(RowCursor cursor) throws IOException {
+  public RuleCounts shape(Task task, RowCursor cursor) throws IOException {
+    RowSink sink =
+        hostOf.isPresent() ? hostOf.get().join(task, this::add) : rows -> add(rows, NO_HOSTS);
     while (cursor.next()) {
-      for (int row = 0; row < cursor.batch().rows; row++) {
-        add(cursor.batch(), row);
-      }
+      sink.add(cursor.batch());
     }
+    sink.finish();
     endRow();
     writer.addEdges(sources, targets, weights, edgeCount);
     writer.addVertices(vertices, vertexCount);
@@ -71,26 +76,33 @@ public final class RowShaper {
             internal);
   }
 
-  private void add(RowBatch rows, int row) {
+  private void add(RowBatch rows, int[] hosts) {
+    for (int row = 0; row < rows.rows; row++) {
+      add(rows, row, hosts);
+    }
+  }
+
+  private void add(RowBatch rows, int row, int[] hosts) {
     if (!inRow || rows.sources[row] != source) {
       endRow();
       inRow = true;
       hasEdge = false;
       source = rows.sources[row];
-      host = hostOf.applyAsInt(source);
     }
+    int host = hostOf.isPresent() ? hosts[row] : -1;
     boolean weighted = rows.weighted && !rules.unitWeights();
     for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
       double weight = weighted ? rows.weights[edge] : 1;
+      boolean within = host >= 0 && hosts[rows.rows + edge] == host;
       if (rules.distinct()) {
-        hold(rows.targets[edge], weight);
+        hold(rows.targets[edge], weight, within);
       } else {
-        addEdge(rows.targets[edge], weight);
+        addEdge(rows.targets[edge], weight, within);
       }
     }
   }
 
-  private void hold(long target, double weight) {
+  private void hold(long target, double weight, boolean within) {
     int slot = find(target);
     if (slots[slot] > 0) {
       greatest[slots[slot] - 1] = Math.max(greatest[slots[slot] - 1], weight);
@@ -99,11 +111,13 @@ public final class RowShaper {
     }
     distinct[held] = target;
     greatest[held] = weight;
+    sameHost[held] = within;
     slotOf[held] = slot;
     slots[slot] = ++held;
     if (held == distinct.length) {
       distinct = Arrays.copyOf(distinct, 2 * held);
       greatest = Arrays.copyOf(greatest, 2 * held);
+      sameHost = Arrays.copyOf(sameHost, 2 * held);
       slotOf = new int[2 * held];
       slots = new int[4 * held];
       for (int i = 0; i < held; i++) {
@@ -125,7 +139,7 @@ public final class RowShaper {
   private void endRow() {
     for (int i = 0; i < held; i++) {
       slots[slotOf[i]] = 0;
-      addEdge(distinct[i], greatest[i]);
+      addEdge(distinct[i], greatest[i], sameHost[i]);
     }
     held = 0;
     if (inRow && !hasEdge) {
@@ -133,8 +147,7 @@ public final class RowShaper {
     }
   }
 
-  private void addEdge(long target, double weight) {
-    boolean within = host >= 0 && hostOf.applyAsInt(target) == host;
+  private void addEdge(long target, double weight, boolean within) {
     internal += within ? 1 : 0;
     if (within && rules.internalWeight() == 0) {
       addVertex(target);

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.api.BadInputException;
@@ -13,6 +14,7 @@ import tessera.core.stage.ScanStage;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
+import tessera.core.stage.Task;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.LinkRules;
@@ -21,6 +23,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.rows.Extent;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowOutput;
+import tessera.graph.rows.RowSink;
 import tessera.graph.rows.RowWriter;
 import tessera.graph.saved.SavedGraph;
 import tessera.protocol.Placement;
@@ -39,23 +42,23 @@ public final class FileRows implements RowSource {
   private final GraphFiles files;
   private final long numbering;
   private final LinkRules.Reading rules;
-  private final Consumer<RowBatch> renumber;
+  private final BiFunction<Task, Consumer<RowBatch>, RowSink> renumber;
 
   public FileRows(GraphInput input, GraphFiles files) {
-    this("reading input", input, files, 0, _ -> {});
+    this("reading input", input, files, 0, (_, output) -> output::accept);
   }
 
   /**
    * @param kind that of its stage For a graph whose saved rows get other ids.
    * @param numbering in the driver, a hash of how workers renumber
-   * @param renumber may change each batch of a saved graph's rows, but must keep their order
+   * @param renumber passes a task's rows of a saved graph on, with other ids in the same order
    */
   public FileRows(
       String kind,
       GraphInput input,
       GraphFiles files,
       long numbering,
-      Consumer<RowBatch> renumber) {
+      BiFunction<Task, Consumer<RowBatch>, RowSink> renumber) {
     this.kind = kind;
     this.input = input;
     this.files = files;
@@ -99,6 +102,7 @@ public final class FileRows implements RowSource {
           return ScanStage.work(
                   task ->
                       readerInto(
+                          task,
                           output.writer(task),
                           first,
                           split -> first.readerOf(task, split, machine)),
@@ -129,7 +133,8 @@ public final class FileRows implements RowSource {
   }
 
   private ScanStage.Reader readerInto(
-      RowWriter writer, FirstPass first, Function<SplitRead, EdgeReader> readers) {
+      Task task, RowWriter writer, FirstPass first, Function<SplitRead, EdgeReader> readers) {
+    RowSink saved = renumber.apply(task, writer::addRows);
     return new ScanStage.Reader() {
       @Override
       public SplitRead.Outcome read(SplitRead split) throws IOException {
@@ -137,13 +142,14 @@ public final class FileRows implements RowSource {
         ReadSummary summary =
             GraphFiles.isRedirects(split.input())
                 ? first.checkRedirects(split.split())
-                : FileRows.this.read(split, readers.apply(split), writer);
+                : FileRows.this.read(split, readers.apply(split), writer, saved);
         byte[] report = Wire.encode(ReadSummary.class, summary.withoutBadRecords());
         return new SplitRead.Outcome(summary.checksum(), summary.badRecords(), report);
       }
 
       @Override
       public byte[] finish() {
+        saved.finish();
         return Wire.encode(Extent.class, writer.finish());
       }
     };
@@ -165,15 +171,12 @@ public final class FileRows implements RowSource {
     }
   }
 
-  private ReadSummary read(SplitRead task, EdgeReader reader, RowWriter rows) throws IOException {
+  private ReadSummary read(SplitRead task, EdgeReader reader, RowWriter rows, RowSink saved)
+      throws IOException {
     if (GraphFiles.isSaved(task.input())) {
       // Its checksum is its version, which is part of the scan's fingerprint.
       Consumer<RowBatch> check = this::requireUsableWeights;
-      SavedGraph.read(
-          task.split(),
-          files.store(),
-          input.weighted(),
-          check.andThen(renumber).andThen(rows::addRows));
+      SavedGraph.read(task.split(), files.store(), input.weighted(), check.andThen(saved::add));
       return ReadSummary.EMPTY;
     } else if (GraphFiles.listsIds(task.input())) {
       return reader.read(

@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +49,7 @@ import tessera.graph.rows.RowLimits;
 import tessera.graph.rows.RowOutput;
 import tessera.graph.rows.RowWriter;
 import tessera.graph.rows.StoredRows;
+import tessera.graph.rows.VertexFunction;
 import tessera.graph.view.GraphViews;
 import tessera.graph.view.NumericIds;
 import tessera.protocol.Activity;
@@ -76,7 +76,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private final StageRunner runner;
   private final Adoption adoption;
   private Supplier<Optional<Partitioning>> fixedRanges = Optional::empty;
-  private Supplier<LongToIntFunction> hosts = () -> _ -> -1;
+  private Optional<VertexFunction> hosts = Optional.empty();
   private volatile @Nullable GraphBuilder builder;
   private volatile @Nullable LaidOutResults laidOut;
   private volatile Optional<PartitionFiles.Source> outsideFiles = Optional.empty();
@@ -129,13 +129,13 @@ public final class GraphTable implements KernelInput, KeyRanges {
   }
 
   /** Says how a task gets what {@link RowSource#distributeHosts} has sent. */
-  public void findHostsWith(Supplier<LongToIntFunction> function) {
-    hosts = function;
+  public void findHostsWith(VertexFunction function) {
+    hosts = Optional.of(function);
   }
 
   private RowShaper shaper(RowWriter writer) {
     LinkRules.Shaping rules = input.edgeOptions().links().shaping();
-    return new RowShaper(rules, rules.internalWeight() == 1 ? _ -> -1 : hosts.get(), writer);
+    return new RowShaper(rules, hosts.filter(_ -> rules.internalWeight() != 1), writer);
   }
 
   public StageRunner runner() {

@@ -185,7 +185,9 @@ final class PartitionStages {
         task ->
             Wire.encode(
                 RuleCounts.class,
-                shapers.apply(output.writer(task)).shape(partitionOf(task).open(task.thread())));
+                shapers
+                    .apply(output.writer(task))
+                    .shape(task, partitionOf(task).open(task.thread())));
     return work.atMost(output.maxThreads());
   }
 

@@ -31,9 +31,11 @@ import tessera.graph.rows.Extent;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.RowOutput;
+import tessera.graph.rows.RowSink;
 import tessera.graph.rows.RowWriter;
 import tessera.graph.rows.StoredBlock;
 import tessera.graph.rows.StoredRows;
+import tessera.graph.rows.VertexFunction;
 import tessera.protocol.Wire;
 
 /**
@@ -94,7 +96,7 @@ final class Groups {
     StageRunner runner = table.runner();
     pages.define(runner, machine -> table.rowOutput(machine, /* addsReverses= */ false));
     groupOfPage.define(runner);
-    table.findHostsWith(() -> groupOfPage.get()::at);
+    table.findHostsWith(groupOfPage);
     runner.define(
         FIND,
         (bytes, machine) -> {
@@ -346,52 +348,60 @@ final class Groups {
   }
 
   private Skipped group(Task task, RowWriter writer) throws IOException {
-    RowBatch grouped = new RowBatch(input.weighted());
-    Skipped skipped = new Skipped(0, 0);
-    long previous = -1;
+    Grouper grouper = new Grouper(writer);
+    RowSink sink = groupOfPage.join(task, grouper);
     StoredRows merged =
         new StoredRows(task.index(), StoredBlock.readBy(task, 0, Extent.ALL), input.weighted());
     for (RowCursor rows = merged.open(task.thread()); rows.next(); ) {
-      skipped = skipped.plus(group(rows.batch(), previous, grouped));
-      previous = rows.batch().sources[rows.batch().rows - 1];
-      writer.addRows(grouped);
+      sink.add(rows.batch());
     }
+    sink.finish();
     writer.finish();
-    return skipped;
+    return new Skipped(grouper.skipped, grouper.within);
   }
 
-  /**
-   * Replaces {@code grouped}.
-   *
-   * @param previous the last source of the batch before, whose row may go on in this one
-   */
-  private Skipped group(RowBatch rows, long previous, RowBatch grouped) {
-    StepFunction groupOf = groupOfPage.get();
-    long skipped = 0;
-    long within = 0;
-    grouped.clear();
-    grouped.reserve(rows.rows, rows.edges());
-    for (int row = 0; row < rows.rows; row++) {
-      int source = groupOf.at(rows.sources[row]);
-      if (source == NO_GROUP) {
-        skipped += rows.sources[row] == (row == 0 ? previous : rows.sources[row - 1]) ? 0 : 1;
-        continue;
-      } else if (grouped.rows == 0 || grouped.sources[grouped.rows - 1] != source) {
-        grouped.addVertex(source);
-      }
-      for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
-        int target = groupOf.at(rows.targets[edge]);
-        skipped += target == NO_GROUP ? 1 : 0;
-        within += target == source ? 1 : 0;
-        if (target != NO_GROUP && target != source) {
-          int at = grouped.starts[grouped.rows]++;
-          grouped.targets[at] = target;
-          if (grouped.weighted) {
-            grouped.weights[at] = rows.weights[edge];
+  /** Writes the edges between the groups of one task's pages. */
+  private final class Grouper implements VertexFunction.Joined {
+    private final RowWriter writer;
+    private final RowBatch grouped = new RowBatch(input.weighted());
+
+    /** The last source of the batch before, whose row may go on in the next. */
+    private long previous = -1;
+
+    private long skipped;
+    private long within;
+
+    Grouper(RowWriter writer) {
+      this.writer = writer;
+    }
+
+    @Override
+    public void accept(RowBatch rows, int[] groups) {
+      grouped.clear();
+      grouped.reserve(rows.rows, rows.edges());
+      for (int row = 0; row < rows.rows; row++) {
+        int source = groups[row];
+        if (source == NO_GROUP) {
+          skipped += rows.sources[row] == (row == 0 ? previous : rows.sources[row - 1]) ? 0 : 1;
+          continue;
+        } else if (grouped.rows == 0 || grouped.sources[grouped.rows - 1] != source) {
+          grouped.addVertex(source);
+        }
+        for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
+          int target = groups[rows.rows + edge];
+          skipped += target == NO_GROUP ? 1 : 0;
+          within += target == source ? 1 : 0;
+          if (target != NO_GROUP && target != source) {
+            int at = grouped.starts[grouped.rows]++;
+            grouped.targets[at] = target;
+            if (grouped.weighted) {
+              grouped.weights[at] = rows.weights[edge];
+            }
           }
         }
       }
+      previous = rows.sources[rows.rows - 1];
+      writer.addRows(grouped);
     }
-    return new Skipped(skipped, within);
   }
 }

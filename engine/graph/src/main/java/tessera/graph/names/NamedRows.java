@@ -212,7 +212,17 @@ final class NamedRows {
         input.alreadyRead(),
         files.edgesAlone(),
         numbering,
-        rows -> shifts.get().addTo(rows));
+        (task, output) -> shifts.join(task, (rows, values) -> output.accept(shift(rows, values))));
+  }
+
+  private static RowBatch shift(RowBatch rows, int[] shifts) {
+    for (int row = 0; row < rows.rows; row++) {
+      rows.sources[row] += shifts[row];
+    }
+    for (int edge = 0, edges = rows.edges(); edge < edges; edge++) {
+      rows.targets[edge] += shifts[rows.rows + edge];
+    }
+    return rows;
   }
 
   /** All files but a saved graph's, whose rows are read once its names have their ids. */

@@ -12,6 +12,9 @@ import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.core.stage.Task;
+import tessera.graph.rows.RowLimits;
+import tessera.graph.rows.RowSink;
+import tessera.graph.rows.VertexFunction;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -19,7 +22,7 @@ import tessera.protocol.Wire;
  * A {@link StepFunction} that every worker holds while a load may need it, since any task may ask
  * for any of its values. A worker puts it together from the parts in a stage's results.
  */
-final class SharedFunction {
+final class SharedFunction implements VertexFunction {
   /**
    * @param parts the version of their stage
    * @param offsets what to add to the values of each task's part; or none
@@ -55,8 +58,11 @@ final class SharedFunction {
         (command, machine) -> task -> fetch(Wire.decode(Command.class, command), task, machine));
   }
 
-  StepFunction get() {
-    return Objects.requireNonNull(held).function;
+  @Override
+  public RowSink join(Task task, Joined output) {
+    return Objects.requireNonNull(held)
+        .function
+        .join(task::temporaryFile, task.thread()::checkAborted, output);
   }
 
   Optional<StepFunction> find() {
@@ -79,7 +85,9 @@ final class SharedFunction {
     release();
     List<Block> blocks = task.read(0, command.section);
     LocalFile file = files.create();
-    StepFunction function = new StepFunction(command.numbers, file, machine.heapBytes());
+    StepFunction function =
+        new StepFunction(
+            command.numbers, file, machine.heapBytes(), RowLimits.of(machine).threads());
     try {
       for (Block block : blocks) {
         task.thread().checkAborted();

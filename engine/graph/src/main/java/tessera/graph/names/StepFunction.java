@@ -5,18 +5,22 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongToIntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.stage.Result;
 import tessera.graph.rows.RowBatch;
+import tessera.graph.rows.RowSink;
+import tessera.graph.rows.VertexFunction;
 import tessera.internal.ByteSink;
 import tessera.internal.Varints;
 
 /**
  * A function of all of a graph's numbers that every worker holds. Its value seldom changes from one
  * number to the next, and only the <em>breakpoints</em> where it does are stored: five bytes each,
- * with an index of four bytes for 256 numbers. Those beyond a third of the heap are kept in a file.
- * It has two uses:
+ * with an index of four bytes for 256 numbers. Those beyond a third of the heap are kept in a file,
+ * which a {@link DiskJoin} reads in <em>slices</em> that one thread has room for. It has two uses:
  *
  * <ul>
  *   <li>What to add to a saved graph's number to get the id in this load. Both are in the order of
@@ -26,11 +30,15 @@ import tessera.internal.Varints;
  */
 final class StepFunction {
   private static final int BUCKET_BITS = Byte.SIZE;
-  private static final int PAGE_BITS = 9;
+  private static final int PAGE_BITS = 12;
   private static final int PAGE_ENTRIES = 1 << PAGE_BITS;
   private static final int IN_PAGE = PAGE_ENTRIES - 1;
   private static final int PAGE_INTS = PAGE_ENTRIES + PAGE_ENTRIES / Integer.BYTES;
+  private static final int PAGE_BYTES = Integer.BYTES * PAGE_INTS;
   private static final int[] NO_BUFFER = {};
+
+  /** In place of a slice. */
+  static final int ON_HEAP = -1;
 
   /** Writes the breakpoints in one bucket, as blocks of varint differences. */
   static final class Part {
@@ -87,27 +95,37 @@ final class StepFunction {
   /** Direct-mapped. Its entries never change, so threads need no lock. */
   private final @Nullable Cached[] cache;
 
+  private final int slicePages;
   private final LocalFile file;
   private final int[] unwritten = new int[PAGE_INTS];
   private int size;
   private int buckets;
 
+  /** They are the first ones. */
+  private int heapPages;
+
   /** Empty: {@link #add} the parts in order, and then {@link #finish} it. */
-  StepFunction(long numbers, LocalFile file, long heapBytes) {
+  StepFunction(long numbers, LocalFile file, long heapBytes, int threads) {
     this.file = file;
     file.limitHeap(heapBytes / 3);
     bucketStarts = new int[Math.toIntExact((numbers >>> BUCKET_BITS) + 2)];
-    cache = new Cached[Math.clamp(heapBytes / 32 / (Integer.BYTES * PAGE_INTS), 1, 1 << 16)];
+    cache = new Cached[Math.clamp(heapBytes / 32 / PAGE_BYTES, 2, 1 << 13)];
+    slicePages = Math.clamp(heapBytes / 16 / threads / PAGE_BYTES, 1, 1 << 13);
   }
 
+  /** The numbers should ascend. In any other order, each may take a read of the disk. */
   int at(long number) {
+    return at(number, cache);
+  }
+
+  private int at(long number, @Nullable Cached[] cache) {
     int bucket = (int) (number >>> BUCKET_BITS);
     int passed = bucketStarts[bucket];
     int end = bucketStarts[bucket + 1];
-    int[] page = page(passed >>> PAGE_BITS);
+    int[] page = page(passed >>> PAGE_BITS, cache);
     while (passed < end && lowBits(page, passed & IN_PAGE) <= (number & 0xff)) {
       if ((++passed & IN_PAGE) == 0) {
-        page = page(passed >>> PAGE_BITS);
+        page = page(passed >>> PAGE_BITS, cache);
       }
     }
     return page[passed & IN_PAGE];
@@ -117,7 +135,7 @@ final class StepFunction {
     return (page[PAGE_ENTRIES + (entry >>> 2)] >>> Byte.SIZE * (entry & 3)) & 0xff;
   }
 
-  private int[] page(int number) {
+  private int[] page(int number, @Nullable Cached[] cache) {
     LocalFile.Block<int[]> block = pages.get(number);
     if (block.isOnHeap()) {
       return block.read(NO_BUFFER);
@@ -130,16 +148,52 @@ final class StepFunction {
     return cached.page;
   }
 
-  /** Adds its value to each source and each target. */
-  void addTo(RowBatch rows) {
-    addTo(rows.sources, rows.rows);
-    addTo(rows.targets, rows.edges());
+  /** See {@link VertexFunction}. It asks for a temporary file only if it needs one. */
+  RowSink join(Supplier<LocalFile> temporary, Runnable checkAborted, VertexFunction.Joined output) {
+    return heapPages == pages.size()
+        ? lookingUp(this::at, output)
+        : new DiskJoin(this, temporary.get(), checkAborted, output);
   }
 
-  private void addTo(long[] numbers, int count) {
-    for (int i = 0; i < count; i++) {
-      numbers[i] += at(numbers[i]);
-    }
+  /** Passes each batch on at once. It asks for the values in the order in which it lists them. */
+  static RowSink lookingUp(LongToIntFunction valueOf, VertexFunction.Joined output) {
+    return new RowSink() {
+      private int[] values = {};
+
+      @Override
+      public void add(RowBatch rows) {
+        values = values.length < rows.size() ? new int[2 * rows.size()] : values;
+        lookUp(rows.sources, rows.rows, 0);
+        lookUp(rows.targets, rows.edges(), rows.rows);
+        output.accept(rows, values);
+      }
+
+      private void lookUp(long[] numbers, int count, int offset) {
+        for (int i = 0; i < count; i++) {
+          values[offset + i] = valueOf.applyAsInt(numbers[i]);
+        }
+      }
+    };
+  }
+
+  int slices() {
+    return Math.ceilDiv(pages.size() - heapPages, slicePages);
+  }
+
+  long sliceBytes() {
+    return (long) slicePages * PAGE_BYTES;
+  }
+
+  /** That of the last page which the number's value may be on, or {@link #ON_HEAP}. */
+  int sliceOf(long number) {
+    int page = bucketStarts[(int) (number >>> BUCKET_BITS) + 1] >>> PAGE_BITS;
+    return page < heapPages ? ON_HEAP : (page - heapPages) / slicePages;
+  }
+
+  /** For the numbers of any one slice. It reads each of its pages once, and the one before. */
+  LongToIntFunction openSlice() {
+    @Nullable Cached[] own = new Cached[slicePages + 1];
+    return number -> at(number, own);
   }
 
   void add(ByteBuffer part, long offset) {
@@ -164,6 +218,7 @@ final class StepFunction {
 
   private void writePage() {
     pages.add(file.append(unwritten, 0, PAGE_INTS));
+    heapPages += pages.getLast().isOnHeap() ? 1 : 0;
     Arrays.fill(unwritten, 0);
   }
 
