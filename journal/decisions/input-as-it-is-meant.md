@@ -79,6 +79,5 @@ The driver opens Parquet only to make sure that some file has a column which oth
 
 - Several sets of seeds, and a header in a list of seeds, are refused.
 - Directories supply columns only to Parquet and JSON lines, and not to vectors.
-- A saved graph of 0.1.0 does not say which outputs cannot hold its ids, and names in Common Crawl's list of vertices are not checked. Such an id still fails the job when it is written.
 - Ids of `--removed` that match no page are not counted.
 - Without a header, a first column of row numbers cannot be told from ids, or from a dimension. The job prints what it chose.

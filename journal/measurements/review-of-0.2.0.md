@@ -73,7 +73,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 63 | A leak is taken for absent workers | No bug, by reading: nothing can tell the two apart until the room is back. The job says what it waits for, and fails if it then runs out again |
 | 64 | `plan` does not count all memory | No time |
 | 65 | Renumbering beyond the heap all but hangs | Fixed by [a join on disk](../bugs/memory/renumbering-beyond-the-heap-all-but-hangs.md): `StepFunctionTest` |
-| 66 | A job fails at its end for a large row or an unwritable id | Open: `InlinksTest.longSourcesDoNotFailThePublishingAtTheEnd` for a row over 4 MiB. No fix was tried. Saved graphs of 0.1.0 have no test |
+| 66 | A job fails at its end for a large row or an unwritable id | Open: `InlinksTest.longSourcesDoNotFailThePublishingAtTheEnd` for a row over 4 MiB. No fix was tried. [Fixed](../bugs/output/saved-id-fails-the-job-at-its-output.md) for ids: `UnwritableIdsTest` |
 | 67 | A version lost with its store holds up a drain | Fixed: [entry](../bugs/copies/drain-waits-for-a-version-that-the-store-lost.md), `TableVersionsTest.drainDoesNotWaitForAVersionThatTheStoreHasLostToo` |
 | 68 | StormCrawler stalls when its gateway dies | No bug of Tessera's, by reading the manual's account: that client opens no new stream after an error, and no server can keep a dead process's stream. No acknowledged URL is lost. Not run on Storm |
 | 69 | Three tests failed once | Fixed for `crashesWithProgressBetweenThemNeverFailAJob`, most likely by eb0e8ed4: a rare slow start left no progress between two crashes. Seeds 100 to 160 pass. No time for the time-out of `job-that-fits-fails-for-a-neighbours-garbage`. `slow-disk-cancels-slow-crawlers-call` was [a bug](../bugs/frontier/busy-machine-cancels-slow-crawlers-call.md), now fixed |

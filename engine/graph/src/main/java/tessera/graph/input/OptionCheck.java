@@ -179,13 +179,10 @@ public final class OptionCheck {
   /** Changes may drop an id that the output cannot hold, and a group is another id. */
   private void checkNames(SavedGraph saved) throws IOException {
     Optional<String> problem = UnwritableIds.of(saved, input.edgeOptions().outputFormat(), store);
-    if (problem.isEmpty() || input.edgeOptions().grouping().isPresent()) {
-      return;
-    } else if (input.changes().locations().isEmpty()) {
+    if (problem.isPresent()
+        && input.edgeOptions().grouping().isEmpty()
+        && input.changes().locations().isEmpty()) {
       throw new BadInputException(saved.directory() + ": " + problem.get());
     }
-    notes.accept(
-        "Unless the changes drop it, this id of %s will fail the output: %s"
-            .formatted(saved.directory(), problem.get()));
   }
 }

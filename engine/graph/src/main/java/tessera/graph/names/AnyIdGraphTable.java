@@ -8,12 +8,11 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import tessera.api.BadInputException;
-import tessera.api.BadRecordException;
 import tessera.api.FileInput;
+import tessera.api.Output;
 import tessera.core.input.BadRecords;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
-import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
@@ -32,8 +31,6 @@ import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.Grouping;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.NamedVertexFiles;
-import tessera.formats.records.OutputLimits;
-import tessera.formats.records.Printable;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.input.NameForm;
@@ -240,13 +237,14 @@ public final class AnyIdGraphTable implements KernelInput {
   private SplitRead.Outcome readList(SplitRead task, ChunkWriter writer, TaskThread thread)
       throws IOException {
     SortKeys sortKeys = new SortKeys();
+    WorkerNames.Check check = checkOf(task.split().location());
     int checksum =
         namedVertices.readNames(
             task.split(),
             (vertex, name, start, end) -> {
               thread.checkAborted();
               if (input.edgeOptions().grouping().isEmpty()) {
-                requireWritable(task.split(), name, start, end);
+                check.requireWritable(name, start, end);
               }
               writer.add(sortKeys.numbered(vertex, name, start, end));
             });
@@ -254,15 +252,8 @@ public final class AnyIdGraphTable implements KernelInput {
     return new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]);
   }
 
-  /** Such a name cannot be skipped as a bad record, since edges know it only by its number. */
-  private void requireWritable(Split list, byte[] name, int start, int end) {
-    try {
-      OutputLimits.require(input.edgeOptions().outputFormat(), name, start, end);
-    } catch (BadRecordException e) {
-      throw new BadInputException(
-          "%s: expected %s, found %s"
-              .formatted(list.location(), e.getMessage(), Printable.quoted(name, start, end)));
-    }
+  private WorkerNames.Check checkOf(String location) {
+    return new WorkerNames.Check(location, input.edgeOptions().outputFormat());
   }
 
   /** The rows of pages whose hosts can be found. */
@@ -378,7 +369,8 @@ public final class AnyIdGraphTable implements KernelInput {
       // Changes may add as many vertices as they drop.
       boolean doubtful =
           loaded.counts().getOrDefault("vertices", 0L) != scan.numbering.keys()
-              || !input.changes().locations().isEmpty();
+              || !input.changes().locations().isEmpty()
+              || mayBeUnwritable(saved);
       announce(
           scan.numbering.locate(NameForm.AS_WRITTEN),
           scan,
@@ -395,8 +387,21 @@ public final class AnyIdGraphTable implements KernelInput {
         // Columns are read through it, also in an epoch that has read no rows.
         rows.distributeShifts(stages);
       }
-      announce(rows.names.numbering.locate(formAfter(saved)), rows.names, Optional.empty());
+      announce(
+          rows.names.numbering.locate(formAfter(saved)),
+          rows.names,
+          Optional.of(input.location()).filter(_ -> mayBeUnwritable(saved) && before.isEmpty()));
       return loaded;
+    }
+
+    /**
+     * What a graph records of such ids settles it only for a kept graph without changes. Changes
+     * may drop the id, and the files of a graph that 0.1.0 saved look as if it had none.
+     */
+    private boolean mayBeUnwritable(SavedNames saved) {
+      return !saved.blocks().isEmpty()
+          && input.edgeOptions().outputFormat() != Output.Format.BINARY
+          && (input.keptName().isEmpty() || !input.changes().locations().isEmpty());
     }
 
     private NameForm formAfter(SavedNames saved) {
@@ -443,7 +448,9 @@ public final class AnyIdGraphTable implements KernelInput {
 
     /** What was read is kept only to spare a recovery the parsing, so it yields to a full disk. */
     private void announce(Dictionary.Layout layout, NameScan read, Optional<String> checked) {
-      read.dropOn(WorkerNames.announce(steps.tagged(NAMES_STEP), layout, checked));
+      read.dropOn(
+          WorkerNames.announce(
+              steps.tagged(NAMES_STEP), layout, checked.map(AnyIdGraphTable.this::checkOf)));
     }
   }
 }

@@ -12,6 +12,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.api.BadRecordException;
+import tessera.api.Output;
 import tessera.core.input.LocalFiles;
 import tessera.core.stage.ResultCopies;
 import tessera.core.step.Step;
@@ -19,6 +21,8 @@ import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.dense.DenseKeys;
+import tessera.formats.records.OutputLimits;
+import tessera.formats.records.Printable;
 import tessera.graph.load.GraphTable;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
@@ -35,10 +39,22 @@ final class WorkerNames {
     /**
      * Workers learn where the dictionary is, and fetch the names of their hot vertices. They report
      * which of them are short of disk.
-     *
-     * @param checked if present, the list in which each of their vertices must have a name
      */
-    record Locate(Dictionary.Layout layout, Optional<String> checked) implements Command {}
+    record Locate(Dictionary.Layout layout, Optional<Check> checked) implements Command {}
+  }
+
+  /** Every vertex must have a name at this location, and one that this format can hold. */
+  record Check(String location, Output.Format format) {
+    /** Such a name cannot be skipped as a bad record, since edges know it only by its number. */
+    void requireWritable(byte[] name, int start, int end) {
+      try {
+        OutputLimits.require(format, name, start, end);
+      } catch (BadRecordException e) {
+        throw new BadInputException(
+            "%s: expected %s, found %s"
+                .formatted(location, e.getMessage(), Printable.quoted(name, start, end)));
+      }
+    }
   }
 
   private final GraphTable edges;
@@ -57,7 +73,7 @@ final class WorkerNames {
   }
 
   /** In the driver. Returns the workers that are short of disk. */
-  static int[] announce(Steps steps, Dictionary.Layout layout, Optional<String> checked) {
+  static int[] announce(Steps steps, Dictionary.Layout layout, Optional<Check> checked) {
     steps.run(Wire.encode(Command.class, new Command.Serve()), Map.of());
     byte[] locate = Wire.encode(Command.class, new Command.Locate(layout, checked));
     return Wire.decode(int[].class, steps.run(locate, Map.of()));
@@ -85,13 +101,15 @@ final class WorkerNames {
           try {
             threads.forEach(
                 partitions.length,
-                (thread, item) -> spellAll(edges.keysOf(partitions[item]), thread));
+                (thread, item) ->
+                    spellAll(edges.keysOf(partitions[item]), locate.checked.orElseThrow(), thread));
             threads.forEach(1, (thread, _) -> nameHotVertices(thread));
           } catch (Dictionary.NoSuchId missing) {
             throw new BadInputException(
                 "%s: has no name for the vertex %s"
                     .formatted(
-                        locate.checked.orElse(edges.name()), Long.toUnsignedString(missing.id)));
+                        locate.checked.map(Check::location).orElse(edges.name()),
+                        Long.toUnsignedString(missing.id)));
           }
         }
       }
@@ -158,10 +176,11 @@ final class WorkerNames {
     return now == null ? 0 : now.copies.heapBytes();
   }
 
-  private void spellAll(DenseKeys vertices, TaskThread thread) {
+  private void spellAll(DenseKeys vertices, Check check, TaskThread thread) {
     Speller speller = speller(thread, request -> request);
     for (int index = 0; index < vertices.count(); index++) {
-      speller.nameOf(vertices.id(index));
+      ByteString name = speller.nameOf(vertices.id(index));
+      check.requireWritable(name.array(), 0, name.length());
     }
   }
 
