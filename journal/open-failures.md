@@ -35,7 +35,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - **Seen:** `--attach --rerun` does not run a failed job again if its commit was given up.
 - **Seen:** `--where 'status > dst'` silently drops changes that lack `status`, since the comparison names another column too. With text ids, the JSON number `1e9999999999` ends a job with a stack trace.
 - **Seen:** on a busy machine the scenario `steadily_slow_worker` never named its slow worker. `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. Neither cause is known.
-- `cp -r` of a running cluster of 0.2.0 may pass for the original. An outage just after a commit has revoked earlier claims may let its resume replace parts that were copied there.
+- `cp -r` of a running cluster of 0.2.0 may pass for the original.
 - A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.

@@ -185,6 +185,87 @@ class OutputDirectoryTest {
     assertThat(directory.resolve("part-00000")).isEmptyFile();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "failed", "cancelled", "begun", "published"})
+  void whereverACommitStopsItReplacesNoPartThatIsCopiedThereAfterwards(String earlierClaim)
+      throws IOException {
+    for (int works = 0; ; works++) {
+      Stopped commit = stopAfter(works, earlierClaim);
+      if (!commit.output.isPending(commit.publication)) {
+        return;
+      }
+      // The marker of an earlier claim knows its files only by their lengths.
+      String text = earlierClaim.equals("published") ? "later" : "x";
+      Path later = Files.writeString(directory.resolve("part-00000"), text);
+      Files.setLastModifiedTime(later, FileTime.fromMillis(0));
+
+      assertThatThrownBy(() -> commit.output.publish(commit.publication), "call %d", works)
+          .hasMessageFindingMatch("was changed|appeared");
+      assertThat(later).hasContent(text);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "failed", "cancelled", "begun", "published"})
+  void whereverACommitStopsItCanStillReplaceWhatAnEarlierClaimWrote(String earlierClaim)
+      throws IOException {
+    for (int works = 0; ; works++) {
+      Stopped commit = stopAfter(works, earlierClaim);
+      if (!commit.output.isPending(commit.publication)) {
+        return;
+      }
+      commit.output.publish(commit.publication);
+      assertThat(directory.toFile().list()).containsOnly("part-00000", "_SUCCESS");
+    }
+  }
+
+  private record Stopped(OutputDirectory output, Publication publication) {}
+
+  /** Prepares a commit, lets an earlier claim meet its fate, and fails after so many calls. */
+  private Stopped stopAfter(int works, String earlierClaim) throws IOException {
+    FILES.delete(location());
+    put("part-00000", "_SUCCESS");
+    OutputDirectory earlier = claim(true);
+    if (earlierClaim.equals("none")) {
+      FILES.delete(earlier.staging());
+    }
+    OutputDirectory output = claim(true);
+    String staged = output.stage("part-00000", new byte[] {1}, 1);
+    Publication publication = output.prepare(Map.of("part-00000", staged), true, 1);
+    switch (earlierClaim) {
+      case "cancelled" -> FILES.delete(earlier.staging());
+      case "published" -> publish(earlier, "part-00000", "part-00001");
+      case "begun" -> {
+        Publication late = prepare(earlier, "part-00000", "part-00001");
+        Files.delete(directory.resolve("_SUCCESS"));
+        Files.delete(directory.resolve("part-00000"));
+        moveFirstPart(earlier, late);
+      }
+      default -> {}
+    }
+    AtomicInteger left = new AtomicInteger(works);
+    FileStore dying = failing(_ -> left.getAndDecrement() <= 0);
+    try {
+      new OutputDirectory(dying, location(), output.claim()).publish(publication);
+    } catch (UncheckedIOException _) {
+      // The outage.
+    }
+    return new Stopped(output, publication);
+  }
+
+  @Test
+  void commitIsGivenUpForALaterOutputEvenIfTheOldOneWasRemovedWhileTheJobRan() throws IOException {
+    put("part-00000", "_SUCCESS");
+    OutputDirectory output = claim(true);
+    Files.delete(directory.resolve("_SUCCESS"));
+    Files.delete(directory.resolve("part-00000"));
+    Publication failed = prepare(output, "part-00000");
+    put("part-00000", "_SUCCESS");
+
+    assertThatThrownBy(() -> output.publish(failed)).hasMessageContaining("was changed");
+    assertThat(directory.resolve("part-00000")).isEmptyFile();
+  }
+
   @Test
   void outputWhoseMarkerAnUnfinishedCommitHasRemovedIsReplaced() throws IOException {
     OutputDirectory first = claim(true);

@@ -7,6 +7,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -52,8 +53,12 @@ final class Checksums {
     return checksums;
   }
 
-  /** Reads the whole file. */
   static boolean matches(FileStore files, FileStore.Entry file, int checksum) throws IOException {
+    return of(files, file).equals(Optional.of(checksum));
+  }
+
+  /** Reads the whole file. Empty if it is gone. */
+  static Optional<Integer> of(FileStore files, FileStore.Entry file) throws IOException {
     CRC32C found = new CRC32C();
     byte[] buffer = new byte[(int) Math.min(READ_BYTES, file.bytes())];
     try (FileStore.Reader reader = files.open(file.location())) {
@@ -62,8 +67,8 @@ final class Checksums {
         found.update(buffer, 0, reader.read(at, buffer, 0, wanted));
       }
     } catch (NoSuchFileException _) {
-      return false;
+      return Optional.empty();
     }
-    return (int) found.getValue() == checksum;
+    return Optional.of((int) found.getValue());
   }
 }

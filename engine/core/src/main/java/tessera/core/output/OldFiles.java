@@ -3,7 +3,6 @@ package tessera.core.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -71,17 +70,25 @@ record OldFiles(Optional<Set<String>> recorded, boolean followsOthers, Optional<
    * file, or one that readers would take for a part of the new output.
    */
   List<FileStore.Entry> among(List<FileStore.Entry> content, Set<String> newNames) {
-    Predicate<FileStore.Entry> isOutput = OutputFiles.beside(marker);
-    List<FileStore.Entry> old = new ArrayList<>();
+    Predicate<FileStore.Entry> inTheWay = inTheWayOf(newNames);
+    Predicate<FileStore.Entry> isOld = replacedBy(newNames);
     for (FileStore.Entry entry : content) {
-      boolean inTheWay = newNames.contains(entry.name()) || isOutput.test(entry);
-      if (!entry.directory() && (inTheWay ? mayInclude(entry) : wasThere(entry))) {
-        old.add(entry);
-      } else if (inTheWay) {
+      if (inTheWay.test(entry) && !isOld.test(entry)) {
         throw appeared(entry);
       }
     }
-    return old;
+    return content.stream().filter(isOld).toList();
+  }
+
+  /** Which entries a commit of files with these names would remove or replace. */
+  Predicate<FileStore.Entry> replacedBy(Set<String> newNames) {
+    Predicate<FileStore.Entry> inTheWay = inTheWayOf(newNames);
+    return entry ->
+        !entry.directory() && (inTheWay.test(entry) ? mayInclude(entry) : wasThere(entry));
+  }
+
+  private Predicate<FileStore.Entry> inTheWayOf(Set<String> newNames) {
+    return OutputFiles.beside(marker).or(entry -> newNames.contains(entry.name()));
   }
 
   /** Whether it has come since the claim was made, and is not in the marker. */

@@ -1,6 +1,5 @@
 package tessera.core.output;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.core.output.OutputFiles.SUCCESS;
 
 import java.io.IOException;
@@ -16,11 +15,10 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
-import tessera.core.job.Glob;
+import tessera.core.output.CommitCheck.Progress;
 import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Failure;
@@ -50,9 +48,11 @@ import tessera.protocol.encoding.Bytes;
  * <p>A commit that has begun is finished. Whoever has begun it keeps the staging directory for as
  * long as it {@link #canFinish}. If it never comes back, the next job to claim the directory
  * finishes the commit from the <em>plan</em>, a copy of the {@link Publication} that is staged too.
- * A file that was moved before the interruption is known by its version, or else by its checksum.
+ * {@link CommitCheck} knows a file that was moved before the interruption by its version, or else
+ * by its checksum.
  *
- * <p>Nothing but the {@link OldFiles} is ever removed or replaced.
+ * <p>Nothing but the {@link OldFiles} is ever removed or replaced, and of those only what the
+ * commit was {@link PreparedOver}.
  */
 public record OutputDirectory(FileStore files, String location, long claim) {
   private static final Logger LOG = LoggerFactory.getLogger(OutputDirectory.class);
@@ -61,10 +61,6 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   static final String BIN = "_bin";
   private static final String OWNER = "_owner-";
   private static final String PLAN = "_plan-";
-  private static final String VERSIONS = "_versions-";
-
-  /** Made by the user, to vouch for moved files that have no checksum. */
-  private static final String UNCHANGED = "_unchanged";
 
   /** An epoch is a stamp: a term, and then a small count in 38 bits. No date looks like that. */
   private static final String EPOCH = "[0-9a-f]*[048c]00[0-9a-f]{7}";
@@ -78,16 +74,6 @@ public record OutputDirectory(FileStore files, String location, long claim) {
 
   private static final int PUBLISH_ATTEMPTS = 10;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-
-  /** What an attempt at publishing finds. */
-  private enum Progress {
-    NOTHING_MOVED,
-    SOME_MOVED,
-    /** Some have been moved, and nothing shows whether they are still the same. */
-    UNVERIFIED,
-    /** Somebody has removed a file, or has copied files of another output among the new ones. */
-    CHANGED
-  }
 
   /** Where kernels write. A machine that does not see it has a different directory at this path. */
   public String staging() {
@@ -190,36 +176,10 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .map(OutputDirectory::stagingName)
             .toList();
     Publication publication = new Publication(location, all, overwrite, BIN, lower);
-    recordVersions(publication, staged);
+    new CommitCheck(this, publication).recordVersions(staged);
     new PreparedOver(this, publication).record(found);
     files.write(staging() + "/" + PLAN + Long.toHexString(epoch), publication.encode());
     return publication;
-  }
-
-  /** Keeps the winners' versions, by which they are known once they have been moved. */
-  private void recordVersions(Publication publication, List<FileStore.Entry> staged)
-      throws IOException {
-    Set<String> winners = Set.copyOf(publication.winners().values());
-    String lines =
-        staged.stream()
-            .filter(entry -> winners.contains(entry.name()))
-            .map(entry -> entry.name() + "/" + entry.version() + "\n")
-            .collect(Collectors.joining());
-    files.write(versionsFile(publication), lines.getBytes(UTF_8));
-  }
-
-  /** By staged name. Empty if none were recorded. */
-  private Map<String, String> recordedVersions(Publication publication) throws IOException {
-    Map<String, String> versions = new TreeMap<>();
-    OutputFiles.read(files, versionsFile(publication)).stream()
-        .flatMap(String::lines)
-        .map(line -> line.split("/", 2))
-        .forEach(fields -> versions.put(fields[0], fields[fields.length - 1]));
-    return versions;
-  }
-
-  private String versionsFile(Publication publication) {
-    return staging() + "/" + VERSIONS + publication.epoch();
   }
 
   private boolean isHigherThan(long other) {
@@ -236,104 +196,11 @@ public record OutputDirectory(FileStore files, String location, long claim) {
    * removed a file of it, or has copied another output over the files that it has moved.
    */
   public boolean canFinish(Publication publication) throws IOException {
-    return progressOf(publication) != Progress.CHANGED && isPending(publication);
+    return new CommitCheck(this, publication).progress() != Progress.CHANGED
+        && isPending(publication);
   }
 
-  private Progress progressOf(Publication publication) throws IOException {
-    // In this order, since files only move from the staging directory to the output.
-    List<FileStore.Entry> entries = files.list(staging());
-    Set<String> staged = OutputFiles.lengthsOf(entries).keySet();
-    List<String> moved =
-        publication.winners().entrySet().stream()
-            .filter(file -> !staged.contains(file.getValue()))
-            .map(Map.Entry::getKey)
-            .toList();
-    boolean hasBin = files.describe(bin()).isPresent();
-    if (hasBin && moved.isEmpty()) {
-      return hasAnotherOutput(publication, entries) ? Progress.CHANGED : Progress.NOTHING_MOVED;
-    }
-    Progress progress = progressAfterDiscard(publication, moved);
-    // Beside a bin, a staged file was more likely removed than moved.
-    return hasBin && progress == Progress.UNVERIFIED ? Progress.CHANGED : progress;
-  }
-
-  /** The bin is looked for again, since another leader may have moved the new files meanwhile. */
-  private boolean hasAnotherOutput(Publication publication, List<FileStore.Entry> staged)
-      throws IOException {
-    if (!publication.overwrite()) {
-      return false;
-    }
-    Map<String, String> versions = recordedVersions(publication);
-    boolean byVersion =
-        staged.stream().anyMatch(each -> each.version().equals(versions.get(each.name())));
-    return new PreparedOver(this, publication).isReplaced(byVersion)
-        && files.describe(bin()).isPresent();
-  }
-
-  /**
-   * By now the old marker is gone, and so are the old parts that no new one replaces. Each moved
-   * file is the one that was staged.
-   */
-  private Progress progressAfterDiscard(Publication publication, List<String> moved)
-      throws IOException {
-    // What a late discard leaves is cleared next, so only a file in both listings counts.
-    Set<String> others =
-        files.list(location).stream()
-            .filter(OutputFiles.in(files, location))
-            .map(FileStore.Entry::name)
-            .filter(name -> !Glob.isHidden(name) && !publication.winners().containsKey(name))
-            .collect(Collectors.toSet());
-    clearAfterDiscard(publication);
-    Optional<String> present = OutputFiles.read(files, location + "/" + SUCCESS);
-    Optional<String> own = OutputFiles.read(files, stagedSuccessFile(publication));
-    Map<String, FileStore.Entry> found = new TreeMap<>();
-    files.list(location).forEach(entry -> found.put(entry.name(), entry));
-    if ((present.isPresent() && !present.equals(own))
-        || others.stream().anyMatch(found::containsKey)) {
-      return Progress.CHANGED;
-    }
-    Map<String, Long> lengths = own.flatMap(Marker::parse).map(Marker::lengths).orElse(Map.of());
-    Map<String, String> versions = recordedVersions(publication);
-    Map<String, FileStore.Entry> doubtful = new TreeMap<>();
-    for (String name : moved) {
-      FileStore.Entry file = found.get(name);
-      if (file == null
-          || file.directory()
-          || lengths.getOrDefault(name, file.bytes()) != file.bytes()) {
-        return Progress.CHANGED;
-      }
-      String staged = publication.winners().get(name);
-      String version = versions.get(staged);
-      if (version == null || !files.isMovedFrom(file, version)) {
-        doubtful.put(staged, file);
-      }
-    }
-    if (!doubtful.isEmpty()) {
-      return verify(doubtful);
-    }
-    return moved.isEmpty() ? Progress.NOTHING_MOVED : Progress.SOME_MOVED;
-  }
-
-  /**
-   * Reads moved files, given by their staged names. Another version proves nothing: some stores
-   * give one with each move, and so does copying the whole directory to a sound disk.
-   */
-  private Progress verify(Map<String, FileStore.Entry> moved) throws IOException {
-    List<FileStore.Entry> staged = files.list(staging());
-    Map<String, Integer> checksums = Checksums.recordedAmong(files, staged);
-    for (Map.Entry<String, FileStore.Entry> file : moved.entrySet()) {
-      Integer checksum = checksums.get(file.getKey());
-      if (checksum != null && !Checksums.matches(files, file.getValue(), checksum)) {
-        return Progress.CHANGED;
-      }
-    }
-    boolean known =
-        checksums.keySet().containsAll(moved.keySet())
-            || staged.stream().anyMatch(entry -> entry.name().equals(UNCHANGED));
-    return known ? Progress.SOME_MOVED : Progress.UNVERIFIED;
-  }
-
-  private void clearAfterDiscard(Publication publication) throws IOException {
+  void clearAfterDiscard(Publication publication) throws IOException {
     Set<String> replacedNext = new HashSet<>(publication.winners().keySet());
     replacedNext.remove(SUCCESS);
     files.clearAfterDiscard(location, replacedNext, bin());
@@ -425,7 +292,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   /** Carries out a recorded publication, from wherever an earlier attempt stopped. */
   public void publish(Publication publication) throws IOException {
     if (isPending(publication)) {
-      Progress progress = progressOf(publication);
+      CommitCheck check = new CommitCheck(this, publication);
+      Progress progress = check.progress();
       if (progress == Progress.CHANGED && isPending(publication)) {
         throw new Failure.Expected(
             location
@@ -436,17 +304,18 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             ("no checksums were recorded of the files that were moved into %s. If"
                     + " nothing has been copied there since, make the empty file %s and resume the"
                     + " job; otherwise remove %s and run the job again")
-                .formatted(location, staging() + "/" + UNCHANGED, staging()));
+                .formatted(location, staging() + "/" + CommitCheck.UNCHANGED, staging()));
       }
-      for (String name : publication.earlierStagings()) {
-        revoke(location + "/" + name);
+      PreparedOver old = new PreparedOver(this, publication);
+      for (String earlier : publication.earlierLocations()) {
+        revoke(earlier, old);
       }
       if (progress == Progress.SOME_MOVED) {
-        requireFreeNames(publication);
+        check.requireFreeNames();
         // It is gone, unless the store has carried out the request that made it a second time.
         files.delete(bin());
       } else {
-        new PreparedOver(this, publication).settle();
+        old.keepFingerprintsOfMarker();
         discardOld(publication);
       }
     }
@@ -510,15 +379,19 @@ public record OutputDirectory(FileStore files, String location, long claim) {
    * Removes another job's staging directory, which no store does in one step. Without its owner
    * entry that job cannot prepare, and without its marker it cannot publish what is left.
    */
-  private void revoke(String otherStaging) throws IOException {
-    for (String prefix : List.of(OWNER, SUCCESS)) {
-      for (FileStore.Entry entry : files.list(otherStaging)) {
-        if (entry.name().startsWith(prefix)) {
-          files.delete(entry.location());
-        }
+  private void revoke(String otherStaging, PreparedOver old) throws IOException {
+    deleteByPrefix(otherStaging, OWNER);
+    old.keepFingerprintsIn(otherStaging);
+    deleteByPrefix(otherStaging, SUCCESS);
+    files.delete(otherStaging);
+  }
+
+  private void deleteByPrefix(String directory, String prefix) throws IOException {
+    for (FileStore.Entry entry : files.list(directory)) {
+      if (entry.name().startsWith(prefix)) {
+        files.delete(entry.location());
       }
     }
-    files.delete(otherStaging);
   }
 
   /** Makes room for the new files. Once the bin is gone, that has been done. */
@@ -527,7 +400,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     // Listed before the bin is seen to exist, so none of these is one of the new files.
     List<FileStore.Entry> present = Claims.Listing.of(files, location).content();
     if (files.describe(bin).isEmpty()) {
-      requireFreeNames(publication);
+      new CommitCheck(this, publication).requireFreeNames();
       return;
     }
     // A file with a winner's name is left for the move to replace.
@@ -542,33 +415,6 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     files.discard(location, List.of(SUCCESS), bin);
     files.discard(location, old, bin);
     files.delete(bin);
-  }
-
-  /** After an interruption: throws if somebody's file has taken the name of one that is staged. */
-  private void requireFreeNames(Publication publication) throws IOException {
-    Map<String, FileStore.Entry> taken = new TreeMap<>();
-    for (FileStore.Entry entry : files.list(location)) {
-      String stagedName = publication.winners().get(entry.name());
-      if (stagedName != null && !entry.directory()) {
-        taken.put(stagedName, entry);
-      }
-    }
-    List<FileStore.Entry> staged = files.list(staging());
-    taken.keySet().retainAll(OutputFiles.lengthsOf(staged).keySet());
-    if (taken.isEmpty()) {
-      return;
-    }
-    taken.values().removeIf(OldFiles.of(this, publication.overwrite())::mayInclude);
-    Map<String, Integer> checksums = Checksums.recordedAmong(files, staged);
-    for (Map.Entry<String, FileStore.Entry> file : taken.entrySet()) {
-      // An object store moves by copying, so a file may be in both places.
-      Integer checksum = checksums.get(file.getKey());
-      if (checksum != null
-          && !Checksums.matches(files, file.getValue(), checksum)
-          && isPending(publication)) {
-        throw OldFiles.appeared(file.getValue());
-      }
-    }
   }
 
   /** The file that is to become {@code _SUCCESS}. Without it, nothing can be published. */

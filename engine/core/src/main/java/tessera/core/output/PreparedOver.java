@@ -4,130 +4,169 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.core.output.OutputFiles.SUCCESS;
 
 import java.io.IOException;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
+import tessera.protocol.encoding.Bytes;
 
 /**
- * The old output that a publication was prepared over. A commit that is taken up again days later
- * replaces no other that has the same names. Methods block.
+ * The old output that a publication was prepared over. A commit may be taken up again days later,
+ * when others have files of the same names there. So it replaces only the files that it recorded
+ * when it was prepared, and those that the commit of an earlier claim is known to have written
+ * since. Methods block.
+ *
+ * <p>A file is known by a <em>fingerprint</em>: its name, length and version, or else its checksum.
+ * An earlier commit's fingerprints come from its staging directory, and once that is gone, from its
+ * marker. Whoever removes either first copies them into its own staging directory. So they only
+ * move towards higher claims, and a reader that goes the same way misses none.
  */
 record PreparedOver(OutputDirectory output, Publication publication) {
-  /** A writer that died may have left half of the lines. */
-  private static final String END = "/end\n";
+  private static final String RECORDED = "_over-";
 
-  private String file() {
-    return output.staging() + "/_over-" + publication.epoch();
-  }
-
-  /** As the output was once no earlier claim could change it. */
-  private String settledFile() {
-    return output.staging() + "/_settled-" + publication.epoch();
-  }
-
-  /** To be called once the earlier claims have been revoked, and before anything is moved. */
-  void settle() throws IOException {
-    FileStore files = output.files();
-    if (!publication.overwrite() || publication.earlierStagings().isEmpty()) {
-      return;
-    }
-    List<FileStore.Entry> present =
-        files.list(output.location()).stream().filter(each -> !each.directory()).toList();
-    if (files.describe(settledFile()).isEmpty() && files.describe(output.bin()).isPresent()) {
-      write(settledFile(), present);
-    }
-  }
-
-  private boolean earlierClaimMayHaveMovedFiles() throws IOException {
-    for (String staging : publication.earlierStagings()) {
-      if (output
-          .files()
-          .describe(output.location() + "/" + staging + "/" + OutputDirectory.BIN)
-          .isEmpty()) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Otherwise a file with a new name stops the commit anyway, until it is moved. */
-  private boolean replacesLaterFiles() {
-    return publication.overwrite() && Claims.followsOthers(output.claim());
-  }
+  /** Each line has the name of a staging directory, a slash, and a fingerprint. */
+  private static final String EARLIER = "_earlier-";
 
   void record(List<FileStore.Entry> old) throws IOException {
-    if (!old.isEmpty() || replacesLaterFiles()) {
-      write(file(), old);
+    if (publication.overwrite()) {
+      files().write(recordFile(), encode(old.stream().map(PreparedOver::fingerprint).toList()));
     }
   }
 
-  private void write(String file, List<FileStore.Entry> old) throws IOException {
-    String lines =
-        old.stream()
-            .map(each -> each.name() + "/" + each.bytes() + "/" + each.version() + "\n")
-            .collect(Collectors.joining());
-    output.files().write(file, (lines + END).getBytes(UTF_8));
+  /** To be called once that claim can no longer prepare, and before its files are removed. */
+  void keepFingerprintsIn(String earlierStaging) throws IOException {
+    Set<String> lines = ofMarker();
+    lines.addAll(ofStaging(earlierStaging));
+    keep(lines);
+  }
+
+  /** To be called once the earlier claims are revoked, and before the marker is removed. */
+  void keepFingerprintsOfMarker() throws IOException {
+    if (publication.overwrite() && Claims.followsOthers(output.claim())) {
+      keep(ofMarker());
+    }
+  }
+
+  /** The file is named by its content, so that a deposed leader replaces no other. */
+  private void keep(Set<String> lines) throws IOException {
+    if (!lines.isEmpty()) {
+      lines.removeAll(keptAmong(files().list(output.staging())));
+    }
+    if (!lines.isEmpty()) {
+      byte[] content = encode(lines);
+      String name = EARLIER + Bytes.sha256(content).substring(0, 16) + "-" + publication.epoch();
+      files().write(output.staging() + "/" + name, content);
+    }
   }
 
   /**
-   * Whether somebody has written over it since.
+   * Those of these files that somebody else has written. None if the publication is from stored
+   * format 9 or earlier, which recorded only names.
    *
    * @param byVersion false if the directory was copied as a whole, so that only lengths tell
    */
-  boolean isReplaced(boolean byVersion) throws IOException {
-    FileStore files = output.files();
-    Map<String, String> recorded = new HashMap<>();
-    Optional<String> settled =
-        publication.earlierStagings().isEmpty()
-            ? Optional.empty()
-            : OutputFiles.read(files, settledFile()).filter(text -> text.endsWith(END));
-    Optional<String> lines = settled.isPresent() ? settled : OutputFiles.read(files, file());
-    lines
-        .orElse("")
-        .lines()
-        .map(line -> line.split("/", 2))
-        .forEach(fields -> recorded.put(fields[0], fields[fields.length - 1]));
-    if (lines.isEmpty()) {
-      return false;
+  List<FileStore.Entry> foreignAmong(Collection<FileStore.Entry> present, boolean byVersion)
+      throws IOException {
+    Optional<String> recorded = OutputFiles.read(files(), recordFile());
+    List<FileStore.Entry> changed =
+        recorded.map(text -> without(text.lines().toList(), present, byVersion)).orElse(List.of());
+    if (changed.isEmpty()) {
+      return changed;
     }
-    List<FileStore.Entry> other =
-        files.list(output.location()).stream()
-            .filter(
-                each -> {
-                  String was = recorded.get(each.name());
-                  if (was == null) {
-                    return replacesLaterFiles() && OutputFiles.beside(Optional.empty()).test(each);
-                  }
-                  return !(byVersion
-                      ? was.equals(each.bytes() + "/" + each.version())
-                      : was.startsWith(each.bytes() + "/"));
-                })
+    // What a discard has left is cleared, so only a file that is still listed afterwards counts.
+    files().clearAfterDiscard(output.location(), Set.of(), output.bin());
+    Set<String> lines = new TreeSet<>();
+    for (String staging : publication.earlierLocations()) {
+      files().clearAfterDiscard(output.location(), Set.of(), staging + "/" + OutputDirectory.BIN);
+      lines.addAll(ofStaging(staging));
+      lines.addAll(ofMarker());
+    }
+    lines.addAll(keptAmong(files().list(output.staging())));
+    List<String> earlier =
+        lines.stream()
+            .map(line -> line.split("/", 2))
+            .filter(fields -> publication.earlierStagings().contains(fields[0]))
+            .map(fields -> fields[fields.length - 1])
             .toList();
-    if (other.isEmpty()) {
-      return false;
+    boolean hasChecksums = earlier.stream().anyMatch(fingerprint -> !fingerprint.contains("/"));
+    List<FileStore.Entry> foreign = new ArrayList<>();
+    for (FileStore.Entry file : without(earlier, changed, byVersion)) {
+      Optional<Integer> checksum = hasChecksums ? Checksums.of(files(), file) : Optional.empty();
+      if (checksum.map(Integer::toHexString).filter(earlier::contains).isEmpty()) {
+        foreign.add(file);
+      }
     }
-    // What a discard has left is cleared, so only a file in both listings counts.
-    files.clearAfterDiscard(output.location(), Set.of(), output.bin());
-    Set<FileStore.Entry> left = Set.copyOf(files.list(output.location()));
-    List<String> written =
-        other.stream().filter(left::contains).map(FileStore.Entry::name).toList();
-    if (settled.isPresent() || !earlierClaimMayHaveMovedFiles()) {
-      return !written.isEmpty();
+    foreign.retainAll(Set.copyOf(files().list(output.location())));
+    return foreign;
+  }
+
+  private static List<FileStore.Entry> without(
+      List<String> fingerprints, Collection<FileStore.Entry> present, boolean byVersion) {
+    UnaryOperator<String> compared =
+        text -> byVersion ? text : text.replaceFirst("^([^/]*/[^/]*)/.*", "$1");
+    Set<String> known = fingerprints.stream().map(compared).collect(Collectors.toSet());
+    return present.stream()
+        .filter(file -> !known.contains(compared.apply(fingerprint(file))))
+        .toList();
+  }
+
+  /** A claim that has not prepared has moved nothing. */
+  private Set<String> ofStaging(String staging) throws IOException {
+    List<FileStore.Entry> staged = files().list(staging);
+    Set<String> lines = keptAmong(staged);
+    if (staged.stream().anyMatch(entry -> entry.name().startsWith(SUCCESS))) {
+      String author = staging.substring(staging.lastIndexOf('/') + 1);
+      for (int checksum : Checksums.recordedAmong(files(), staged).values()) {
+        lines.add(author + "/" + Integer.toHexString(checksum));
+      }
     }
-    // The job of an earlier claim may have committed meanwhile, or have begun to. It would have
-    // removed the marker first, so anybody else's marker shows that the files are not its own.
-    return !written.isEmpty()
-        && OutputFiles.read(files, output.location() + "/" + SUCCESS)
-            .filter(
-                text ->
-                    OutputFiles.Marker.parse(text)
-                        .map(marker -> OutputDirectory.stagingName(marker.claim()))
-                        .filter(publication.earlierStagings()::contains)
-                        .isEmpty())
-            .isPresent();
+    return lines;
+  }
+
+  private Set<String> ofMarker() throws IOException {
+    Set<String> lines = new TreeSet<>();
+    Optional<Marker> marker = OutputFiles.markerOf(files(), output.location());
+    if (marker.isPresent()) {
+      Map<String, Long> lengths = marker.get().lengths();
+      for (FileStore.Entry file : files().list(output.location())) {
+        if (file.name().equals(SUCCESS) || lengths.getOrDefault(file.name(), -1L) == file.bytes()) {
+          lines.add(OutputDirectory.stagingName(marker.get().claim()) + "/" + fingerprint(file));
+        }
+      }
+    }
+    return lines;
+  }
+
+  private Set<String> keptAmong(List<FileStore.Entry> staged) throws IOException {
+    Set<String> lines = new TreeSet<>();
+    for (FileStore.Entry entry : staged) {
+      if (entry.name().startsWith(EARLIER)) {
+        OutputFiles.read(files(), entry.location()).orElse("").lines().forEach(lines::add);
+      }
+    }
+    return lines;
+  }
+
+  private static String fingerprint(FileStore.Entry file) {
+    return file.name() + "/" + file.bytes() + "/" + file.version();
+  }
+
+  private static byte[] encode(Collection<String> lines) {
+    return String.join("\n", lines).getBytes(UTF_8);
+  }
+
+  private String recordFile() {
+    return output.staging() + "/" + RECORDED + publication.epoch();
+  }
+
+  private FileStore files() {
+    return output.files();
   }
 }

@@ -2,6 +2,7 @@ package tessera.core.output;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +28,14 @@ public record Publication(
   /** In hexadecimal, as it ends the staged marker's name. */
   String epoch() {
     return winners.getOrDefault(OutputFiles.SUCCESS, "").replaceFirst("(?s).*-", "");
+  }
+
+  /** The staging directories of the lower claims, from the lowest up. */
+  List<String> earlierLocations() {
+    return earlierStagings.stream()
+        .sorted(Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()))
+        .map(name -> location + "/" + name)
+        .toList();
   }
 
   /** As lines of text. The location is left out, since a reader may know it by another name. */
