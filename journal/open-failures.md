@@ -11,12 +11,10 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - A job of 0.2.0 that resumes after the upgrade reads its changes, WAT links and JSON floats by the new rules.
 - `id|id|title`, with text ids that are no URLs and differing numbers of bars, needs `--separator`. Float ids in sets of seeds and in `graph load` may be read as `2.0`.
 - With `--changes`, `--normalize` on a graph that is not normal still normalizes `--removed`, as in 0.2.0.
-- These are refused: sets of seeds in Parquet or JSON without weights, versions such as `9e10` in `--latest-by`, `IS NULL` on a struct, Common Crawl's names in `graph load`, and `--attach` with `s3a://` for a store that was given as `s3://`.
+- These are refused: sets of seeds in Parquet or JSON without weights, versions such as `9e10` in `--latest-by`, `IS NULL` on a struct, and Common Crawl's names in `graph load`.
 - A stall can cancel a slow crawler's call within its first MiB.
 - A frame that is staged on HDFS or S3 has that place's permissions. Without `/proc`, a frontier admits every local user. A dashboard on loopback shows job names, aggregates and hot keys to every local user.
 - A client that meets a revoked node before any valid one, and has no note of it, trusts it. Programs such as curl must check `GET /v1/revoked` themselves.
-- A delayed HTTP drop without a `version`, or resume without a `submission`, means whatever has the name when it arrives.
-- A crawler's repeat from over 256 completions ago can postpone or finish a URL.
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
 - At the upgrade, a backup of the only controller's files from 0.2.0 passes for the original until a worker that knows better is heard. A clone of a whole block device, with the same addresses, passes for its original.
 - On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
@@ -32,7 +30,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - Spark's times in ORC may be in its JVM's zone.
-- **Seen:** `--attach --rerun` does not run a failed job again if its commit was given up.
 - **Seen:** `--where 'status > dst'` silently drops changes that lack `status`, since the comparison names another column too. With text ids, the JSON number `1e9999999999` ends a job with a stack trace.
 - **Seen:** on a busy machine the scenario `steadily_slow_worker` never named its slow worker. `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. Neither cause is known.
 - `cp -r` of a running cluster of 0.2.0 may pass for the original.

@@ -12,4 +12,4 @@ Requiring a `submission` would have broken every script that follows the manual.
 
 **Test.** `HttpApiIT.changeThatMayBeOlderThanTheJobDoesNotReachIt`, which failed without the fix.
 
-**Cost.** Such a request asks the leader once more. A connection that was idle while a name was reused, or while the leader of a job with a reused name changed, gets one 429. A proxy that ends TLS hides delays before it. Drops without a `version`, and resumes, still mean whatever has the name when they arrive.
+**Cost.** Such a request asks the leader once more. A connection that was idle while a name was reused, or while the leader of a job with a reused name changed, gets one 429. A proxy that ends TLS hides delays before it. Drops and resumes [came later](delayed-cancel-of-an-unadmitted-job-reaches-the-next.md).

@@ -218,6 +218,31 @@ class HttpApiIT {
     }
   }
 
+  @Test
+  void cancelResumeOrDropThatMayBeOlderThanTheFirstUseOfANameDoesNotReachIt() throws Exception {
+    String drop = request("DELETE /v1/tables/novel", "");
+    try (SSLSocket cancelling = send("cluster", "");
+        SSLSocket resuming = send("cluster", "");
+        SSLSocket dropping = send("cluster", "")) {
+      for (SSLSocket socket : List.of(cancelling, resuming, dropping)) {
+        assertThat(answerOn(socket, request("GET /v1/jobs/novel", ""))).contains(" 404 ");
+      }
+      String input = "--input=generated:web?links=1K&seed=1";
+      cluster.start("run", "components", input, "--publish=novel", "--name=novel").succeeds();
+
+      assertThat(
+              List.of(
+                  answerOn(cancelling, request("POST /v1/jobs/novel/cancel", "")),
+                  answerOn(resuming, request("POST /v1/jobs/novel/resume", "")),
+                  answerOn(dropping, drop)))
+          .allMatch(answer -> answer.contains(" 429 "));
+
+      assertThat(ask("cluster", "GET /v1/tables/novel", "")).contains(" 200 ");
+      assertThat(answerOn(dropping, drop)).as("its client is there").contains(" 200 ");
+      assertThat(ask("cluster", "GET /v1/tables/novel", "")).doesNotContain(" 200 ");
+    }
+  }
+
   /** Leaves the connection open. */
   private static String answerOn(SSLSocket socket, String request) throws Exception {
     socket.getOutputStream().write(request.replace("Connection: close\r\n", "").getBytes(UTF_8));

@@ -10,6 +10,7 @@ import java.util.concurrent.locks.LockSupport;
 import tessera.client.RequestException.Reason;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.Locations;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Request.Submit.Unless;
@@ -50,7 +51,7 @@ final class Attach {
       serves = found.serves();
       return Optional.of(found.spec())
           .filter(job -> isSameJob(job, found.hasRelativePaths(), wanted))
-          .filter(job -> !found.serves() || hasSameSettings(job));
+          .filter(job -> !found.serves() || hasSameSettings(job, wanted));
     } catch (RequestException e) {
       if (e.reason() == Reason.BAD_REQUEST) {
         return Optional.empty();
@@ -95,7 +96,8 @@ final class Attach {
     if (outdated.isPresent()) {
       requireRerun(outdated.get());
       return replace(job, checked);
-    } else if (checked.failedBeforeCommit() && (!hasSameSettings(job) || lacksDefaultStore(job))) {
+    } else if (checked.failedBeforeCommit()
+        && (!hasSameSettings(job, wanted) || lacksDefaultStore(job))) {
       // It may have failed for its settings, such as too little memory, and a resume keeps those.
       return submit(
           job.arguments().contains(OVERWRITE) ? overwriting(wanted) : wanted,
@@ -195,17 +197,20 @@ final class Attach {
 
   /** Success would say that the store has the job's table or graph. */
   private Optional<String> missingStore(JobSpec job, Reply.ResultChecked checked) {
-    boolean missing = !wanted.store().isEmpty() && !job.store().equals(wanted.store());
-    return missing && !checked.failedBeforeCommit()
+    return lacksStore(job, wanted) && !checked.failedBeforeCommit()
         ? Optional.of("without --store " + wanted.store())
         : Optional.empty();
   }
 
-  private boolean hasSameSettings(JobSpec job) {
+  private static boolean lacksStore(JobSpec job, JobSpec wanted) {
+    return !wanted.store().isEmpty() && !Locations.areSame(job.store(), wanted.store());
+  }
+
+  static boolean hasSameSettings(JobSpec job, JobSpec wanted) {
     return job.minWorkers() == wanted.minWorkers()
         && job.checkpointEvery() == wanted.checkpointEvery()
-        && job.checkpoints().equals(wanted.checkpoints())
-        && (wanted.store().isEmpty() || job.store().equals(wanted.store()))
+        && Locations.areSame(job.checkpoints(), wanted.checkpoints())
+        && !lacksStore(job, wanted)
         && job.partitions() == wanted.partitions()
         && job.memoryBytes() == wanted.memoryBytes();
   }

@@ -28,6 +28,18 @@ class AttachTest {
     assertThat(Attach.isSameJob(plain, true, again)).isFalse();
   }
 
+  @Test
+  void storeIsTheSameInAnotherSpelling() {
+    JobSpec job = job("--publish ranks", first).withStore("s3://b/store");
+    assertThat(Attach.hasSameSettings(job, job.withStore("s3a://b/store"))).isTrue();
+    assertThat(Attach.hasSameSettings(job, job.withStore("s3://b/store/"))).isTrue();
+    assertThat(Attach.hasSameSettings(job, job.withStore("s3a://b/other"))).isFalse();
+    assertThat(
+            Attach.hasSameSettings(
+                job.withStore("hdfs:///b/store"), job.withStore("hdfs://b/store")))
+        .isFalse();
+  }
+
   private static JobSpec job(String arguments, Path directory) {
     return new JobSpec(
         "job",

@@ -17,7 +17,9 @@ record Completions(long[] marks, long forgottenUpTo) {
 
   /**
    * Older ones stay until their date alone shows a repeat to be old: until it has passed, and the
-   * URL has been given a later one. Forgetting them sooner would put honest dates in doubt.
+   * URL has been given a later one. Forgetting them sooner would put honest dates in doubt. Those
+   * whose repeat could still postpone or finish the URL are counted apart, so that no number of
+   * fetches pushes them out.
    */
   private static final int MOST_KEPT = 256;
 
@@ -42,18 +44,25 @@ record Completions(long[] marks, long forgottenUpTo) {
             .toArray();
     long next = completion.date() == Completion.NEVER ? Long.MAX_VALUE : completion.date();
     int kept = 0;
+    long ahead = Arrays.stream(all).filter(mark -> isAhead(mark, today)).count();
     long forgotten = forgottenUpTo;
     for (int at = 0; at < all.length; at++) {
       long date = all[at] >>> 32;
       int age = all.length - at;
       boolean outdated = date != Completion.NEVER && date <= today && date < next;
-      if (age <= NEWEST_KEPT || (age <= MOST_KEPT && !outdated)) {
+      long rank = isAhead(all[at], today) ? ahead-- : age;
+      if (age <= NEWEST_KEPT || (rank <= MOST_KEPT && !outdated)) {
         all[kept++] = all[at];
       } else {
         forgotten = Math.max(forgotten, date);
       }
     }
     return new Completions(Arrays.copyOf(all, kept), forgotten);
+  }
+
+  private static boolean isAhead(long mark, long today) {
+    long date = mark >>> 32;
+    return date == Completion.NEVER || date > today;
   }
 
   /** The next completion trims them to their usual number. */

@@ -15,7 +15,7 @@ import tessera.net.cluster.RevocationList;
 record ApiRequest(
     ProtocolClient leader,
     RevocationList revoked,
-    JobNames names,
+    Names names,
     List<String> path,
     Map<String, List<String>> query,
     byte[] body) {

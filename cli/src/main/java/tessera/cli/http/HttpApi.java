@@ -41,7 +41,7 @@ public final class HttpApi implements HttpAcceptor {
             peer,
             credentials,
             openRequests,
-            new JobNames(openedNanos));
+            new Names(openedNanos));
     int bodyBytes = peer.role().includes(Role.SUBMIT) ? MAX_SUBMISSION_BYTES : MAX_BODY_BYTES;
     var limits =
         new HttpConnection.Limits("the credentials " + peer.serialText(), bodyBytes, 60, 60);

@@ -115,24 +115,26 @@ final class JobEndpoints {
   }
 
   static Json cancel(ApiRequest request) {
-    List<Long> meant =
-        meantBy(request).map(List::of).orElseGet(() -> request.names().meantBy(request));
     // The newest first: it may be about to take the place of the other.
-    meant.reversed().forEach(number -> request.leader().cancel(request.name(), number));
+    meantBy(request).reversed().forEach(number -> request.leader().cancel(request.name(), number));
     return new Json();
   }
 
   static Json resume(ApiRequest request) {
-    Optional<Long> meant = meantBy(request);
+    long meant = meantBy(request).getFirst();
     JobSpec spec = request.leader().specification(request.name());
-    request.leader().resume(request.name(), meant.orElse(spec.submission()));
+    request.leader().resume(request.name(), meant);
     ResumeCommand.requireSaved(request.leader(), spec);
     return new Json();
   }
 
-  private static Optional<Long> meantBy(ApiRequest request) {
-    return request.body().length == 0
-        ? Optional.empty()
-        : JsonBody.parse(request.body(), "submission").optionalNumber("submission");
+  private static List<Long> meantBy(ApiRequest request) {
+    Optional<Long> given =
+        request.body().length == 0
+            ? Optional.empty()
+            : JsonBody.parse(request.body(), "submission").optionalNumber("submission");
+    return given
+        .map(List::of)
+        .orElseGet(() -> request.names().submissionsMeantBy(request, /* toControl= */ true));
   }
 }

@@ -69,14 +69,11 @@ final class PublishedTableEndpoints {
   }
 
   static Json drop(ApiRequest request) {
-    if (request.parameter("version").isPresent()) {
-      Client.await(
-          request
-              .leader()
-              .send(new Request.DropTable(request.name(), request.number("version", 0))));
-    } else {
-      request.leader().dropTable(request.name());
-    }
+    long version =
+        request.parameter("version").isPresent()
+            ? request.number("version", 0)
+            : request.names().versionMeantBy(request);
+    Client.await(request.leader().send(new Request.DropTable(request.name(), version)));
     return new Json();
   }
 

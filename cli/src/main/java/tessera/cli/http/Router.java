@@ -33,7 +33,7 @@ record Router(
     Identity peer,
     Credentials credentials,
     FairQuota openRequests,
-    JobNames names)
+    Names names)
     implements HttpConnection.Handler {
   static final List<HttpRoute> ROUTES =
       List.of(

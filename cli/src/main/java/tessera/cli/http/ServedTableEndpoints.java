@@ -59,7 +59,11 @@ final class ServedTableEndpoints {
               : new TableRequest.StampedId(stamp, nonce + updates.size());
       updates.add(new TableRequest.Update(key(entry.text("key")), entry.number("value"), id));
     }
-    long job = submission(request).orElseGet(() -> request.names().meantBy(request).getFirst());
+    long job =
+        submission(request)
+            .orElseGet(
+                () ->
+                    request.names().submissionsMeantBy(request, /* toControl= */ false).getFirst());
     // Repeating an expired stamp cannot settle anything, so this is not an error to be retried.
     List<TableReply> replies = call(request, Optional.of(job), updates);
     return new Json()

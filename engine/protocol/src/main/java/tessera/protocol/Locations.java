@@ -12,6 +12,15 @@ public final class Locations {
         && !location.startsWith("file://");
   }
 
+  /** Whether two directories differ at most in final slashes, or in S3's two schemes. */
+  public static boolean areSame(String one, String other) {
+    return normalized(one).equals(normalized(other));
+  }
+
+  private static String normalized(String directory) {
+    return directory.replaceFirst("(?<=[^/])/+$", "").replaceFirst("^s3a:", "s3:");
+  }
+
   /** The path in a location that is no {@linkplain #isUri URI}. It may be relative. */
   public static String withoutScheme(String location) {
     String path = location.replaceFirst("^file:(//(?i:localhost)(?=/)|//|(?=/))", "");

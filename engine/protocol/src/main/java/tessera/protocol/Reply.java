@@ -61,9 +61,12 @@ public sealed interface Reply {
   /**
    * The {@link JobSpec#submission} of the job with a name, and then of one that is to take it.
    *
-   * @param nanosSinceReuse for at least so long, no job before these has had the name
+   * @param ageNanos a request that was sent no longer ago can have meant no other job
    */
-  record Identified(List<Long> submissions, long nanosSinceReuse) implements Reply {}
+  record Identified(List<Long> submissions, long ageNanos) implements Reply {}
+
+  /** The greatest of a table's versions, which is at least so old. */
+  record NewestVersion(long version, long ageNanos) implements Reply {}
 
   /** One encoded reply for each request of a call. */
   record Served(List<byte[]> replies) implements Reply {

@@ -232,6 +232,9 @@ public sealed interface Request {
   /** Answered by {@link Reply.Tables}: the live version, and then the others that are kept. */
   record ListVersions(String name) implements OfTables {}
 
+  /** Answered by {@link Reply.NewestVersion}. */
+  record IdentifyTable(String name) implements OfTables {}
+
   /** Answered by {@link Reply.Tables} with that version alone, or by {@link Reply.VersionGone}. */
   record DescribeVersion(String name, long version) implements OfTables {}
 

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -138,6 +139,33 @@ class RepeatedCompletionTest {
     assertThat(leased()).as("its lease holds").isFalse();
     frontier.advance(Duration.ofMinutes(2));
     assertThat(leased()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {Completion.NEVER, 4_000_000_000L})
+  void repeatDoesNotPostponeOrFinishAUrlHoweverOftenThatWasFetchedSince(long firstDate) {
+    put(fetch("first", firstDate));
+    for (int fetch = 0; fetch < 600; fetch++) {
+      put(fetch("fetch " + fetch, 1));
+    }
+
+    put(fetch("first", firstDate));
+
+    assertThat(leased()).isTrue();
+  }
+
+  /** Passes only while its bug shows. */
+  @Test
+  @Tag("known-bug")
+  void repeatDoesNotFinishAUrlThatWasFinishedAndBroughtBackHundredsOfTimes() {
+    for (int fetch = 0; fetch < 300; fetch++) {
+      put(fetch("end " + fetch, Completion.NEVER));
+      put(fetch("again " + fetch, ++today));
+    }
+
+    put(fetch("end 0", Completion.NEVER));
+
+    assertThat(leased()).as("the bug shows").isFalse();
   }
 
   @Test

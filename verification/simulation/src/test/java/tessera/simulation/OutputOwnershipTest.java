@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,8 +27,11 @@ import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.ProcessExit;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Disk;
 import tessera.testkit.world.Latencies;
@@ -324,6 +328,32 @@ class OutputOwnershipTest {
 
     assertThat(marker()).contains("first");
     assertThat(next.failure().orElseThrow().message()).contains("not empty");
+  }
+
+  @Test
+  void failedCommitIsOutdatedOnceItIsGivenUpAndTheJobCanRunAgain() {
+    Submission job = failAfterTheFirstPart();
+    assertThat(checkResult(job, 1).outdated()).isEmpty();
+
+    world.shared().put(OUTPUT + "/part-00000", "copied there".getBytes(UTF_8));
+
+    assertThat(checkResult(job, 2).outdated().orElse("")).contains("given up");
+    Submission again = submit("second", 2, 3, List.of("--output", OUTPUT, "--overwrite"));
+    assertThat(awaitStop(again)).isEqualTo(JobState.DONE);
+    assertThat(world.shared().read(OUTPUT + "/part-00000").orElseThrow())
+        .asString(UTF_8)
+        .isEqualTo("0\n");
+  }
+
+  /** Asks as {@code --attach} does. */
+  private Reply.ResultChecked checkResult(Submission job, long attempt) {
+    List<Reply> replies = new ArrayList<>();
+    new SimulatedClient(cluster, "attempt-" + attempt, 10 * SECOND)
+        .ask(
+            new Request.CheckResult(job.spec().name(), job.spec().submission(), attempt),
+            replies::add);
+    world.eventQueue().runUntil(() -> !replies.isEmpty(), 60 * SECOND);
+    return (Reply.ResultChecked) replies.getFirst();
   }
 
   /** Leaves the store working, and the output half replaced. */

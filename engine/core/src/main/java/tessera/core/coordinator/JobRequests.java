@@ -87,14 +87,16 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
   }
 
   /** Does not wait for an admission, since one that hangs must be identified to be cancelled. */
-  Reply identify(String name) {
+  Reply identify(Request.Identify request) {
+    String name = request.job();
     List<Long> found = submissionsNamed(name);
     if (found.isEmpty()) {
       found = submissions.admissions.lastAborted(name).stream().toList();
     }
-    return found.isEmpty()
-        ? noSuchJob(name)
-        : new Reply.Identified(found, submissions.nanosSinceReuse(name));
+    // A cancel may have been meant for a submission of which nothing was recorded, or for none.
+    boolean mayMeanAnother = request.toControl() || submissions.hasErasedJobNamed(name);
+    long ageNanos = mayMeanAnother ? submissions.nanosSinceOpened(name) : Long.MAX_VALUE;
+    return found.isEmpty() ? noSuchJob(name) : new Reply.Identified(found, ageNanos);
   }
 
   void resume(Request.Resume request, Consumer<Reply> client) {

@@ -95,7 +95,7 @@ final class Leader {
     // Tests make the part size small, so that small segments are copied in parts too.
     int partBytes = Math.max(64, node.shuffleSettings.inFlightBytes());
     store = new Store(clock, failureDetector, health, term::nextStamp, partBytes);
-    catalog = new Catalog(term, clock, environment.scheduler()::unixMillis, store);
+    catalog = new Catalog(term, clock, environment.scheduler(), store);
     requestedStamp = term.nextStamp();
     jobs =
         new Jobs(
@@ -353,7 +353,7 @@ final class Leader {
       case Request.ReadJar read -> node.jars.answer(read, client);
       case Request.Resume resume ->
           refusals.unlessRefused(resume.id(), client, to -> jobRequests.resume(resume, to));
-      case Request.Identify(String name, _) -> client.accept(jobRequests.identify(name));
+      case Request.Identify identify -> client.accept(jobRequests.identify(identify));
       case Request.Specify(String name) ->
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
       case Request.Call call ->

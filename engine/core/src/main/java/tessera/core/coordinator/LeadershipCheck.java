@@ -56,7 +56,7 @@ final class LeadershipCheck {
     return switch (reply) {
       case Reply.Refused _, Reply.ResultChecked _, Reply.Tables _, Reply.VersionGone _ -> true;
       case Reply.Listed _, Reply.Specified _, Reply.Identified _, Reply.Revoked _ -> true;
-      case Reply.KeptInputs _, Reply.TokenSalt _ -> true;
+      case Reply.KeptInputs _, Reply.NewestVersion _, Reply.TokenSalt _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
       case Reply.Progress progress ->
           progress.state().stopped()

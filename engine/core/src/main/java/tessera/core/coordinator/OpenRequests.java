@@ -125,6 +125,7 @@ final class OpenRequests {
       case Request.PutJar put -> isLong(put.part().digest());
       case Request.ReadJar read -> isLong(read.digest());
       case Request.DescribeTable table -> isLong(table.name());
+      case Request.IdentifyTable table -> isLong(table.name());
       case Request.ListVersions table -> isLong(table.name());
       case Request.DescribeVersion table -> isLong(table.name());
       case Request.PromoteVersion table -> isLong(table.name());

@@ -14,6 +14,7 @@ import tessera.core.listing.ListingSummary;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.OutputFiles;
+import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
 import tessera.core.task.Scope;
 import tessera.protocol.JobState;
@@ -93,12 +94,19 @@ final class ResultChecks {
             .map(JobMetadata.Context::replacedOutput)
             .filter(
                 _ -> job.state() == JobState.FAILED && job.metadata().publication.get().isEmpty());
+    Optional<Publication> failedCommit =
+        job.metadata().publication.get().filter(_ -> job.state() == JobState.FAILED);
     CompletableFuture<Optional<String>> outdated = new CompletableFuture<>();
     scope.start(
         "check-result",
         () -> {
           try {
-            Optional<String> found = examine(submitted, input, done, toReplace);
+            Optional<String> found =
+                failedCommit.isPresent() && isGivenUp(submitted, failedCommit.get())
+                    ? Optional.of(
+                        "its commit was given up, since %s was changed"
+                            .formatted(submitted.output()))
+                    : examine(submitted, input, done, toReplace);
             scope.post(() -> outdated.complete(found));
           } catch (IOException | UncheckedIOException | BadInputException e) {
             scope.post(() -> outdated.completeExceptionally(e));
@@ -106,6 +114,12 @@ final class ResultChecks {
           scope.post(() -> environment.scheduler().schedule(KEPT, () -> checks.remove(request)));
         });
     return outdated;
+  }
+
+  /** On a task. */
+  private boolean isGivenUp(JobMetadata.Submitted job, Publication commit) throws IOException {
+    job.spec().volumes().requireMounted(job.output(), environment.files().mounts());
+    return new OutputDirectory(environment.files(), job.output(), job.staging()).isGivenUp(commit);
   }
 
   /**

@@ -2,7 +2,6 @@ package tessera.core.coordinator;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -14,7 +13,6 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.JobRun;
@@ -22,7 +20,6 @@ import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
-import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
@@ -32,7 +29,6 @@ import tessera.core.spi.Environment;
 import tessera.core.store.Store;
 import tessera.core.task.Scope;
 import tessera.core.upgrade.EarlierInput;
-import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -54,22 +50,8 @@ import tessera.protocol.Wire;
  * that stopped longest ago.
  */
 final class Submissions {
-  private static final int MAX_STOPPED = 50;
-  private static final int MAX_ERASED = 1000;
-
-  /** Of jobs that cannot be forgotten: those under way, and failed ones that hold updates. */
-  private static final int MAX_KEPT = 200;
-
   /** Each has a driver. */
   private static final int MAX_OPEN = 32;
-
-  static final long MAX_METADATA_BYTES = 128 << 20;
-
-  /** With more metadata than this, stopped jobs lose their older events. */
-  private static final long TRIM_EVENTS_BYTES = 16 << 20;
-
-  /** One write can change only so many keys. */
-  private static final int MAX_FORGOTTEN_AT_ONCE = 10;
 
   private record Submitter(JobSpec spec, Optional<byte[]> formerJar, Consumer<Reply> client) {}
 
@@ -85,10 +67,6 @@ final class Submissions {
       DriverMessage.PastInput input,
       BiConsumer<JobMetadata, Term.Changes> state) {}
 
-  private record Erased(String name, long submission) {}
-
-  private record ErasedJobs(List<Erased> oldestFirst) {}
-
   /** The jobs whose {@code declare} is running, or never returned. */
   final Admissions admissions;
 
@@ -100,6 +78,7 @@ final class Submissions {
   private final Catalog catalog;
   private final Jobs jobs;
   private final JarRetention jars;
+  private final JobRetention retention;
 
   private final Runnable onStarted;
   private final Scope scope;
@@ -116,18 +95,15 @@ final class Submissions {
    * The jobs that were erased last. A copy of a request can be delayed until another job has taken
    * its job's place, and must not run that job again.
    */
-  private final MetadataEntry<ErasedJobs> erased;
+  private final PastSubmissions erased;
 
   /** The last jobs that were cancelled before they were recorded. Their clients may ask again. */
-  private final MetadataEntry<ErasedJobs> cancelled;
+  private final PastSubmissions cancelled;
 
   /** The last restores of tables. One that is asked for again must not replace a later version. */
-  private final MetadataEntry<ErasedJobs> restoredTables;
+  private final PastSubmissions restoredTables;
 
-  /** When a job of each name was last erased, if that was in this term. */
-  private final Map<String, Long> erasedNanos = new HashMap<>();
-
-  /** When each of the {@link #submitters} first asked. */
+  /** When the last submission of each name that is in use was opened, if in this term. */
   private final Map<String, Long> openedNanos = new HashMap<>();
 
   private final long termBeganNanos;
@@ -150,10 +126,11 @@ final class Submissions {
     this.store = store;
     this.catalog = catalog;
     this.jobs = jobs;
+    retention = new JobRetention(term, jobs, this::isReserved);
     forgottenResults = new ForgottenResults(term);
-    erased = new MetadataEntry<>(term, "erased-jobs", ErasedJobs.class);
-    cancelled = new MetadataEntry<>(term, "cancelled-submissions", ErasedJobs.class);
-    restoredTables = new MetadataEntry<>(term, "restored-tables", ErasedJobs.class);
+    erased = new PastSubmissions(term, "erased-jobs");
+    cancelled = new PastSubmissions(term, "cancelled-submissions");
+    restoredTables = new PastSubmissions(term, "restored-tables");
     scope = new Scope(environment.scheduler(), _ -> {});
   }
 
@@ -162,15 +139,13 @@ final class Submissions {
     return reserved.contains(name);
   }
 
-  /** For at least so long, no earlier job has had this name. */
-  long nanosSinceReuse(String name) {
-    Long opened = openedNanos.get(name);
-    if (opened != null && jobs.named(name).isPresent()) {
-      return environment.scheduler().nowNanos() - opened;
-    }
-    return listed(erased).stream().anyMatch(job -> job.name.equals(name))
-        ? environment.scheduler().nowNanos() - erasedNanos.getOrDefault(name, termBeganNanos)
-        : Long.MAX_VALUE;
+  /** For at least so long, no new submission has had this name. */
+  long nanosSinceOpened(String name) {
+    return environment.scheduler().nowNanos() - openedNanos.getOrDefault(name, termBeganNanos);
+  }
+
+  boolean hasErasedJobNamed(String name) {
+    return erased.hasAnyNamed(name);
   }
 
   /** The new jobs that are being checked or recorded. */
@@ -187,8 +162,7 @@ final class Submissions {
   /** The answer to a submission, if the job that now has its name decides it. */
   Optional<Reply> checkName(JobSpec spec) {
     Optional<JobRun> sameName = jobs.named(spec.name());
-    Erased submission = new Erased(spec.name(), spec.submission());
-    if (wasRecorded(submission)) {
+    if (wasRecorded(spec)) {
       // The client did not hear the first answer.
       return Optional.of(new Reply.Accepted());
     }
@@ -198,12 +172,12 @@ final class Submissions {
         .or(
             () ->
                 sameName
-                    .filter(job -> !isDisposable(job))
+                    .filter(job -> !JobRetention.isDisposable(job))
                     .map(_ -> Reply.badInput(taken.formatted(spec.name()))));
   }
 
   private Optional<Reply> checkCancelled(JobSpec spec) {
-    return listed(cancelled).contains(new Erased(spec.name(), spec.submission()))
+    return cancelled.has(spec.name(), spec.submission())
         ? Optional.of(new Reply.Refused(Admissions.cancellation(spec.name())))
         : Optional.empty();
   }
@@ -230,13 +204,13 @@ final class Submissions {
   }
 
   boolean wasRecorded(JobSpec spec) {
-    return wasRecorded(new Erased(spec.name(), spec.submission()));
+    return wasRecorded(spec.name(), spec.submission());
   }
 
-  private boolean wasRecorded(Erased job) {
-    return listed(erased).contains(job)
-        || jobs.named(job.name)
-            .filter(each -> each.metadata().spec().submission() == job.submission)
+  private boolean wasRecorded(String name, long submission) {
+    return erased.has(name, submission)
+        || jobs.named(name)
+            .filter(each -> each.metadata().spec().submission() == submission)
             .isPresent();
   }
 
@@ -248,15 +222,14 @@ final class Submissions {
   boolean cancelUnrecorded(String name, Optional<Long> submission) {
     Optional<Long> open =
         Optional.ofNullable(submitters.get(name)).map(each -> each.spec.submission());
-    Optional<Erased> meant =
+    Optional<Long> meant =
         submission
             .or(() -> open)
             .filter(each -> !open.equals(Optional.of(each)) || admissions.isOpen(name))
-            .map(each -> new Erased(name, each))
-            .filter(each -> !wasRecorded(each));
-    if (meant.isPresent() && !listed(cancelled).contains(meant.get())) {
+            .filter(each -> !wasRecorded(name, each));
+    if (meant.isPresent() && !cancelled.has(name, meant.get())) {
       Term.Changes changes = new Term.Changes();
-      append(cancelled, meant.get(), changes);
+      cancelled.add(name, meant.get(), changes);
       term.write(changes);
     }
     return meant.isPresent();
@@ -272,11 +245,7 @@ final class Submissions {
       Optional<Restored> restored,
       Optional<JobMetadata> restarted,
       Consumer<Reply> client) {
-    if (term.storedBytes() > TRIM_EVENTS_BYTES) {
-      jobs.all().stream()
-          .filter(job -> job.hasStopped() && !isReserved(job.name()))
-          .forEach(job -> job.metadata().events.trim());
-    }
+    retention.trimEvents();
     Optional<Reply> notYet = checkSize(spec).or(() -> checkJar(spec));
     Optional<Reply> decided =
         (restored.isPresent() ? checkNameToRestore(spec) : checkName(spec)).or(this::checkRoom);
@@ -320,11 +289,11 @@ final class Submissions {
   private Consumer<Reply> await(Submitter submitter) {
     String name = submitter.spec.name();
     submitters.put(name, submitter);
+    openedNanos
+        .keySet()
+        .removeIf(each -> !submitters.containsKey(each) && jobs.named(each).isEmpty());
     openedNanos.put(name, environment.scheduler().nowNanos());
-    return reply -> {
-      openedNanos.remove(name);
-      Objects.requireNonNull(submitters.remove(name)).client.accept(reply);
-    };
+    return reply -> Objects.requireNonNull(submitters.remove(name)).client.accept(reply);
   }
 
   private static Optional<Reply> checkSize(JobSpec spec) {
@@ -338,17 +307,9 @@ final class Submissions {
   }
 
   private Optional<Reply> checkRoom() {
-    long kept = jobs.all().stream().filter(job -> !isDisposable(job)).count() + submitters.size();
-    long bytes = term.storedBytes();
-    if (kept >= MAX_KEPT || bytes > MAX_METADATA_BYTES) {
-      return Optional.of(
-          Reply.badInput(
-              ("the controllers have no room for another job: they keep %d that have not ended, of"
-                      + " at most %d, and %d MiB of metadata, of at most %d; cancel waiting or failed"
-                      + " jobs, or drop tables")
-                  .formatted(kept, MAX_KEPT, bytes >> 20, MAX_METADATA_BYTES >> 20)));
-    }
-    return submitters.size() >= MAX_OPEN ? Optional.of(new Reply.Busy()) : Optional.empty();
+    Optional<Reply> busy =
+        submitters.size() >= MAX_OPEN ? Optional.of(new Reply.Busy()) : Optional.empty();
+    return retention.checkRoom(submitters.size()).or(() -> busy);
   }
 
   /**
@@ -453,7 +414,7 @@ final class Submissions {
         () -> {
           try {
             output.requireMounted(submitted.spec().volumes());
-            if (output.canFinish(publication) || output.whyNotPublished().isEmpty()) {
+            if (!output.isGivenUp(publication)) {
               scope.post(client, Reply.error(refusal));
             } else {
               scope.post(cancel);
@@ -575,23 +536,19 @@ final class Submissions {
     pinTables(admitted.tables(), metadata, changes);
     admitted.kept().forEach(need -> catalog.keptInputs.pin(need, metadata, changes));
     unlisted.add(metadata);
-    List<JobRun> forgotten = displacedBy(submitted.spec().name());
+    List<JobRun> forgotten = retention.displacedBy(submitted.spec().name());
 
     for (JobRun job : forgotten) {
       reserved.add(job.name());
       forgottenResults.add(job.metadata(), changes);
       job.erase(changes);
-      append(erased, new Erased(job.name(), job.metadata().spec().submission()), changes);
+      erased.add(job.name(), job.metadata().spec().submission(), changes);
       changes.then(
           () -> {
             jobs.forget(job);
-            erasedNanos.put(job.name(), environment.scheduler().nowNanos());
             reserved.remove(job.name());
           });
     }
-    erasedNanos
-        .keySet()
-        .retainAll(listed(erased).stream().map(Erased::name).collect(Collectors.toSet()));
     // Only a restored job has run before.
     term.write(changes, () -> start(metadata, "it was restored from a backup", client));
   }
@@ -622,22 +579,11 @@ final class Submissions {
   }
 
   boolean hasRestoredTable(String name, long restore) {
-    return listed(restoredTables).contains(new Erased(name, restore));
+    return restoredTables.has(name, restore);
   }
 
   void recordRestoredTable(String name, long restore, Term.Changes changes) {
-    append(restoredTables, new Erased(name, restore), changes);
-  }
-
-  private static List<Erased> listed(MetadataEntry<ErasedJobs> entry) {
-    return entry.get().map(ErasedJobs::oldestFirst).orElse(List.of());
-  }
-
-  private static void append(MetadataEntry<ErasedJobs> entry, Erased job, Term.Changes changes) {
-    List<Erased> all = new ArrayList<>(listed(entry));
-    all.add(job);
-    all.subList(0, Math.max(0, all.size() - MAX_ERASED)).clear();
-    entry.set(new ErasedJobs(all), changes);
+    restoredTables.add(name, restore, changes);
   }
 
   private void start(JobMetadata metadata, String cause, Consumer<Reply> client) {
@@ -648,31 +594,5 @@ final class Submissions {
     client.accept(new Reply.Accepted());
     job.tick();
     onStarted.run();
-  }
-
-  /** The stopped jobs that are too many, and the one that had the name. */
-  private List<JobRun> displacedBy(String name) {
-    List<JobRun> disposable =
-        jobs.all().stream()
-            .filter(job -> isDisposable(job) && !isReserved(job.name()))
-            .sorted(Comparator.comparingLong(Submissions::stopStamp))
-            .toList();
-    return Stream.concat(
-            disposable.stream()
-                .limit(Math.clamp(disposable.size() - MAX_STOPPED, 0, MAX_FORGOTTEN_AT_ONCE)),
-            jobs.named(name).stream())
-        .toList();
-  }
-
-  /** A stopped job's last event is its end, and serials are stamps. */
-  private static long stopStamp(JobRun job) {
-    return job.metadata().events.last(_ -> true).map(Event::serial).orElse(0L);
-  }
-
-  /** A failed job that holds outside updates is kept until somebody cancels it. */
-  private static boolean isDisposable(JobRun job) {
-    boolean irreplaceable =
-        job.metadata().isIrreplaceable() && job.metadata().checkpoint.get().isPresent();
-    return job.hasStopped() && !irreplaceable;
   }
 }

@@ -200,6 +200,11 @@ public record OutputDirectory(FileStore files, String location, long claim) {
         && isPending(publication);
   }
 
+  /** Whether a publication can no longer be finished, and its output is not in place. */
+  public boolean isGivenUp(Publication publication) throws IOException {
+    return !canFinish(publication) && whyNotInPlace().isPresent();
+  }
+
   void clearAfterDiscard(Publication publication) throws IOException {
     Set<String> replacedNext = new HashSet<>(publication.winners().keySet());
     replacedNext.remove(SUCCESS);

@@ -42,6 +42,7 @@ public final class Permissions {
       case Request.ListTables _,
           Request.DescribeTable _,
           Request.ListVersions _,
+          Request.IdentifyTable _,
           Request.DescribeVersion _,
           Request.Lookup _,
           Request.ReadSegment _,

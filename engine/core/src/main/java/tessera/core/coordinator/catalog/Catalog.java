@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import tessera.api.Column;
 import tessera.api.Row;
@@ -26,6 +25,7 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Since;
 import tessera.protocol.TableInfo;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * The cluster's published tables, as one leader holds them. Runs on the event loop. Each version
@@ -131,7 +131,7 @@ public final class Catalog {
 
   private final Term term;
   private final TickClock clock;
-  private final LongSupplier unixMillis;
+  private final Scheduler scheduler;
   private final Store store;
 
   /** By the numbers under which they were published, which are their ids. */
@@ -142,12 +142,18 @@ public final class Catalog {
 
   private Names intended = recorded;
 
-  public Catalog(Term term, TickClock clock, LongSupplier unixMillis, Store store) {
-    this.unixMillis = unixMillis;
+  /** When each table last got a new version, if that was in this term. */
+  private final Map<String, Long> newestNanos = new TreeMap<>();
+
+  private final long termBeganNanos;
+
+  public Catalog(Term term, TickClock clock, Scheduler scheduler, Store store) {
+    this.scheduler = scheduler;
+    termBeganNanos = scheduler.nowNanos();
     this.term = term;
     this.clock = clock;
     this.store = store;
-    keptInputs = new KeptInputs(this, term, unixMillis);
+    keptInputs = new KeptInputs(this, term, scheduler::unixMillis);
   }
 
   /** Takes over the tables of earlier leaders. */
@@ -199,7 +205,7 @@ public final class Catalog {
             stagedVersion.name,
             intended.lastVersion + 1,
             stagedVersion.job,
-            unixMillis.getAsLong(),
+            scheduler.unixMillis(),
             stagedVersion.columns,
             stagedVersion.declaredColumns,
             manifest.bytes(),
@@ -267,8 +273,17 @@ public final class Catalog {
       Publishing how,
       Term.Changes changes) {
     open(new TableVersion.Contents(info, files), Map.of(), manifest).record(changes);
+    newestNanos.put(info.name(), scheduler.nowNanos());
     KeptVersions kept = intended.keptOf(info.name()).published(info.version(), how);
     rename(intended.with(info.name(), kept, info.version()), changes);
+  }
+
+  Reply identify(String name) {
+    long ageNanos = scheduler.nowNanos() - newestNanos.getOrDefault(name, termBeganNanos);
+    return recorded.keptOf(name).versions().stream()
+        .max(Long::compare)
+        .<Reply>map(newest -> new Reply.NewestVersion(newest, ageNanos))
+        .orElseGet(() -> Reply.badInput(TableInfo.noSuchTable(name)));
   }
 
   /** See {@link Request.DropTable}. */
@@ -285,7 +300,9 @@ public final class Catalog {
                   .formatted(name, newest, newestSeen)));
       return;
     }
-    term.write(rename(next, new Term.Changes()), () -> client.accept(new Reply.Accepted()));
+    Term.Changes changes = rename(next, new Term.Changes());
+    changes.then(() -> newestNanos.keySet().removeIf(each -> !isTaken(each)));
+    term.write(changes, () -> client.accept(new Reply.Accepted()));
   }
 
   /** Answers once the promotion is durable. A repeat of the request gets the same answer. */
@@ -326,6 +343,7 @@ public final class Catalog {
                   .formatted(target.orElseThrow(), name)));
     } else {
       long number = intended.lastVersion + 1;
+      newestNanos.put(name, scheduler.nowNanos());
       Promotion promotion = new Promotion(version.get().id(), request.from(), request.to());
       Names next =
           intended

@@ -41,6 +41,7 @@ public record TableRequests(
       case Request.DescribeTable(String name) ->
           client.accept(describe(name, catalog.latest(name).stream()));
       case Request.ListVersions(String name) -> client.accept(describe(name, catalog.kept(name)));
+      case Request.IdentifyTable(String name) -> client.accept(catalog.identify(name));
       case Request.DescribeVersion(String name, long number) ->
           client.accept(
               catalog.version(name, number).isPresent()
