@@ -4,6 +4,7 @@ import contextlib
 import random
 import time
 
+from ..commands import shell
 from ..faults import Faults
 from ..large_input import Large
 from ..record import wait_until
@@ -14,6 +15,26 @@ SECONDS_TO_REMOVE = 30
 
 def _large(edges, seed):
     return Large("large", f"generated:rmat?links={edges}&seed={seed}")
+
+
+class _Named(Large):
+    """A crawl with URLs. The verdict compares them too, with those of the run without a fault."""
+
+    code = "named"
+
+    def lines_of(self, name, content):
+        return content.decode().splitlines()
+
+    def differences(self, lines):
+        return super().differences([line.split()[1] for line in lines])
+
+
+def _named(cluster, files, seed):
+    location = files.location("named")
+    shape = "--shape", "crawl", "--links", "40M", "--ids", "urls", "--rows", "--seed", seed
+    words = "generate", "graph", *shape, "--compression", "zstd", "--output", location
+    shell(*cluster.commands.line(*words), capture_output=True)
+    return _Named("named", location, "--ids", "text", "--rows", iterations=20)
 
 
 def _run(cluster, files, name, reference, during=lambda job: None):
@@ -41,7 +62,9 @@ def damaged_input_files(setting):
     cluster.environment["TESSERA_HEAP"] = "96m"
     faults, noticed = Faults(cluster), 0
     large = _large("72M", setting.seed)
-    named = Crawl(setting.seed).written(files, "text", shuffled=True)
+    named = _named(cluster, files, setting.seed)
+    # It fits the heaps, and so may have no file to damage. But its ranks are known.
+    small = Crawl(setting.seed).written(files, "text", shuffled=True)
 
     def damage(job, rounds):
         worker = draw.choice(cluster.workers)
@@ -51,11 +74,11 @@ def damaged_input_files(setting):
             job.wait(worker.temporary_files)
             job.wait(lambda: "loaded" in job.events.seen, seconds=draw.uniform(0, 3))
         damaged = faults.damage_input(worker, draw)
-        if rounds in (1, 3):
+        if rounds in (1, 3) and not job.name.startswith(small.name):
             cluster.recorder.claim("check", damaged, f"{job.name} has files in its rounds")
 
     with cluster:
-        for reference in (large, named):
+        for reference in (large, named, small):
             _run(cluster, files, f"{reference.name}-calm", reference)
             for number, rounds in enumerate((0, 0, 1, 3, 6)):
                 name = f"{reference.name}-{number}"
