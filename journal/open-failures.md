@@ -7,6 +7,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 ## Limits of fixes, with no test
 
 - `restore --jar` [cannot check codecs that are written by hand](decisions/schemas.md).
+- If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
 - `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
 - A job of 0.2.0 that resumes after the upgrade reads its changes, WAT links and JSON floats by the new rules.
 - `id|id|title`, with text ids that are no URLs and differing numbers of bars, needs `--separator`. Float ids in sets of seeds and in `graph load` may be read as `2.0`.

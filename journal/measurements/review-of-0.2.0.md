@@ -25,7 +25,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 15 | A user's later file is replaced by a commit | Fixed: [entry](../bugs/output/later-file-is-replaced-by-a-commit.md), `OutputDirectoryTest.aLaterFileIsKeptBesideAnotherClaimsUnfinishedCommit` |
 | 16 | An Iceberg directory is read at a commit that its catalog never took | Open: `LakeTablesTest.aCommitThatNeverReachedTheCatalogIsNotRead`. By reading, [the proof](../decisions/pinned-tables.md#a-directory-without-its-catalog) holds: a healthy table has the same files |
 | 17 | A changed bit that no checksum covers | Open: `damaged-bit-without-checksum-goes-unnoticed`. By reading, the damaged file is a valid one of another graph, so refusing it would refuse all snappy without `.crc` |
-| 18 | An edit that keeps size and time | Fixed for graphs and cached records: [entry](../bugs/input/edit-that-keeps-size-and-time.md), `ScanStageTest`. Open for other inputs, with no fix tried: `SameSizeAndTimeTest` |
+| 18 | An edit that keeps size and time | Fixed: [entry](../bugs/input/edit-that-keeps-size-and-time.md), `ScanStageTest`, `SameSizeAndTimeTest`, `EditedVectorsTest` |
 | 19 | A bare mount point passes for a directory | Fixed for `generate`: [entry](../bugs/mounts/generate-writes-under-a-bare-mount-point.md), `PartFilesTest`. By reading, a mount that no machine has or names cannot be told from a directory |
 | 20 | One file under two names counts twice | Fixed: `DistinctFilesTest` |
 | 21 | `restore --jar` cannot check codecs | Fixed for plain codecs only: `RestoreCheckTest`. Codecs and merges that are written by hand are arbitrary code, which nothing can compare |

@@ -26,8 +26,11 @@ public final class FileInputs implements InputProvider, SavedForm.Provider {
   public Optional<KernelInput> open(
       Input<?> handle, Declarations job, Environment environment, LocalFiles local) {
     return switch (handle) {
-      case Records<?> records ->
-          Optional.of(new RecordTable<>(records, environment.files(), local));
+      case Records<?> records -> {
+        boolean broadcast =
+            job.allBroadcasts().stream().anyMatch(each -> each.input().index() == records.index());
+        yield Optional.of(new RecordTable<>(records, broadcast, environment.files(), local));
+      }
       case Points points ->
           Optional.of(new PointTable(points, job.allInputs(), environment.files(), local));
       default -> Optional.empty();

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -157,6 +158,11 @@ public final class Disk {
     write(file, 0, bytes, 0, bytes.length);
     file.durable = true;
     entries.put(location, file);
+  }
+
+  /** Overwrites the start of a file, and sets its time back. */
+  public void editKeepingVersion(String location, byte[] bytes) {
+    Objects.requireNonNull(entries.get(location)).write(0, bytes, 0, bytes.length);
   }
 
   public Optional<byte[]> read(String location) {

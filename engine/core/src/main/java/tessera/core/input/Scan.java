@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Partitioner;
@@ -56,6 +57,21 @@ public final class Scan {
         @Override
         public long changeTimes(List<Split> splits) throws IOException {
           return changeTimesOf(splits, store);
+        }
+      };
+    }
+
+    /** The same for splits that may each read any of these files, however small. */
+    static Source watching(List<Split> files, FileStore store, Source splits) {
+      return new Source() {
+        @Override
+        public List<List<Split>> split(long splitBytes) throws IOException {
+          return splits.split(splitBytes);
+        }
+
+        @Override
+        public long changeTimes(List<Split> listed) throws IOException {
+          return changeTimesOfAll(files, store);
         }
       };
     }
@@ -173,13 +189,23 @@ public final class Scan {
    * so a difference is only a reason to compare the contents.
    */
   public static long changeTimesOf(List<Split> splits, FileStore store) throws IOException {
+    return hashOfChangeTimes(
+        splits.stream().filter(split -> split.start() > 0 || split.end() >= MIN_SPLIT_BYTES),
+        store);
+  }
+
+  /** The same, of all the local files. */
+  public static long changeTimesOfAll(List<Split> splits, FileStore store) throws IOException {
+    return hashOfChangeTimes(splits.stream(), store);
+  }
+
+  private static long hashOfChangeTimes(Stream<Split> splits, FileStore store) throws IOException {
     List<String> paths =
-        splits.stream()
-            .filter(split -> split.start() > 0 || split.end() >= MIN_SPLIT_BYTES)
+        splits
+            .filter(Split::isLocal)
             .map(Split::location)
             .distinct()
             .map(location -> location.replaceFirst("^file:", ""))
-            .filter(path -> path.startsWith("/"))
             .toList();
     if (paths.isEmpty()) {
       return 0;

@@ -54,6 +54,11 @@ public record Split(
     return bytes > end - start;
   }
 
+  /** Whether it is of a local or mounted file, which an edit may leave with the same version. */
+  public boolean isLocal() {
+    return location.startsWith("/") || location.startsWith("file:/");
+  }
+
   /** As it is sent to a worker. */
   Split forReader() {
     return new Split(location, start, end, bytes, version, List.of(), settings, part, list);
@@ -62,6 +67,20 @@ public record Split(
   /** The same, to be read as CSV when and how another input is. */
   public Split withCsvOptionsOf(FileInput other) {
     FileInput its = settings.withSyntaxOf(other);
+    return new Split(location, start, end, bytes, version, hosts, its, part, list);
+  }
+
+  /** The same, to be read to its end however many records are bad. */
+  public Split skippingBadRecords() {
+    FileInput its =
+        new FileInput(
+            settings.locations(),
+            settings.columns(),
+            settings.header(),
+            settings.csv(),
+            settings.backslashEscapes(),
+            Long.MAX_VALUE,
+            settings.syntax());
     return new Split(location, start, end, bytes, version, hosts, its, part, list);
   }
 

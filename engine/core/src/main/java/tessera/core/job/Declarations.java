@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import tessera.api.Aggregate;
+import tessera.api.Broadcast;
 import tessera.api.DoubleAggregate;
 import tessera.api.FloatRows;
 import tessera.api.Input;
@@ -36,6 +37,7 @@ public record Declarations(
     List<DoubleAggregate> allDoubleAggregates,
     List<Aggregate<?>> allAggregates,
     List<Shared<?>> allShared,
+    List<Broadcast<?>> allBroadcasts,
     List<Kernel<?>> allKernels,
     List<Service<?, ?>> allServices,
     List<Output> allOutputs,

@@ -110,6 +110,7 @@ final class Declarer implements Tables {
         doubleAggregates,
         aggregates,
         shared,
+        broadcasts,
         kernels,
         services,
         outputs,

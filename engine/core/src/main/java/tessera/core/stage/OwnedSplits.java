@@ -103,6 +103,11 @@ public final class OwnedSplits<T> {
       return contents;
     }
 
+    /** Whether an earlier read found this checksum. */
+    public boolean has(long checksum) {
+      return read.checksum() == checksum;
+    }
+
     /** Notes the checksum of a read, and throws if an earlier read found another. */
     public void verify(long checksum) {
       read.verify(checksum);

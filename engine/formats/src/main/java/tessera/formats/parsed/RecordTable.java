@@ -14,6 +14,7 @@ import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.FileInput;
 import tessera.api.Records;
+import tessera.core.input.BadRecords;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
@@ -26,11 +27,13 @@ import tessera.core.spi.FileStore;
 import tessera.core.stage.OwnedSplits;
 import tessera.core.stage.OwnedSplits.Layout;
 import tessera.core.stage.OwnedSplits.Read;
+import tessera.core.stage.Stage;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.formats.records.FormatOption;
+import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.TableCheck;
@@ -45,7 +48,8 @@ import tessera.protocol.Wire;
  *   <li>Cached: it parses the records, and keeps them in a local file.
  *   <li>Scanned, with bad records allowed: the first load parses them and keeps nothing, since the
  *       limit is on the whole input.
- *   <li>Scanned otherwise: nothing. The first bad record fails the kernel that meets it.
+ *   <li>Scanned otherwise: the first load takes the checksum of a local split, since an edit may
+ *       keep its version. The first bad record fails the kernel that meets it.
  * </ul>
  */
 public final class RecordTable<T> implements KernelInput {
@@ -56,7 +60,11 @@ public final class RecordTable<T> implements KernelInput {
   /** Records stay on the heap while input tables take less of it. Mutable tables get the rest. */
   private static final double HEAP_SHARE = 0.25;
 
+  /** The description of a load: hashes of the listing and, for a broadcast, of the local files. */
+  private record Whole(long files, long contents) {}
+
   private final Records<T> records;
+  private final boolean broadcast;
   private final RecordFiles files;
   private final LocalFiles localFiles;
 
@@ -65,6 +73,13 @@ public final class RecordTable<T> implements KernelInput {
   private volatile @Nullable LocalFile cache;
 
   public RecordTable(Records<T> records, FileStore store, LocalFiles localFiles) {
+    this(records, /* broadcast= */ false, store, localFiles);
+  }
+
+  /** Of a table that the job broadcasts, the driver takes a checksum for {@link #scanAll}. */
+  public RecordTable(
+      Records<T> records, boolean broadcast, FileStore store, LocalFiles localFiles) {
+    this.broadcast = broadcast;
     this.records = records;
     this.localFiles = localFiles;
     files = new RecordFiles(store);
@@ -99,8 +114,12 @@ public final class RecordTable<T> implements KernelInput {
       TableCheck.requireColumns(files, scan.splits(), sink.namedColumns(), sink);
     }
     int[] partitions = scan.assignToPartitions(steps.placement());
-    byte[] hash = Wire.encode(Long.class, Scan.hashOfFiles(scan.splits()));
-    OwnedSplits.Settled read = OwnedSplits.load(steps, scan, partitions, hash);
+    long contents = Scan.hashOfFiles(scan.splits());
+    for (Split split : broadcast ? files.split(input(), Long.MAX_VALUE) : List.<Split>of()) {
+      contents = split.isLocal() ? Stage.hash(contents, checksumOf(split, () -> {})) : contents;
+    }
+    byte[] whole = Wire.encode(Whole.class, new Whole(Scan.hashOfFiles(scan.splits()), contents));
+    OwnedSplits.Settled read = OwnedSplits.load(steps, scan, partitions, whole);
 
     Map<String, Long> counts = sizesOf(scan.splits());
     if (records.source().codec().isPresent() || input().maxBadRecords() > 0) {
@@ -190,7 +209,11 @@ public final class RecordTable<T> implements KernelInput {
     Optional<EncodedRecords<T>> kept =
         records.source().codec().map(codec -> new EncodedRecords<>(codec, file));
     if (kept.isEmpty() && !(task.isFirstRead() && input().maxBadRecords() > 0)) {
-      return Read.deferred(kept, task);
+      if (!task.isFirstRead() || !task.split().isLocal()) {
+        return Read.deferred(kept, task);
+      }
+      int checksum = checksumOf(task.split(), thread::checkAborted);
+      return new Read<>(kept, new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]));
     }
     long[] count = {0};
     Consumer<T> keep = kept.isPresent() ? kept.get()::add : _ -> {};
@@ -198,6 +221,18 @@ public final class RecordTable<T> implements KernelInput {
     kept.ifPresent(EncodedRecords::finish);
     byte[] report = Wire.encode(Long.class, count[0]);
     return new Read<>(kept, new SplitRead.Outcome(result.checksum(), result.badRecords(), report));
+  }
+
+  /** Reads a split as {@link #parse} does, without the job's parser. */
+  private int checksumOf(Split split, Runnable eachBatch) throws IOException {
+    RecordSink sink =
+        new ParsingSink<>(records.source(), eachBatch, _ -> {}) {
+          @Override
+          public void accept(RecordBatch batch) {
+            eachBatch.run();
+          }
+        };
+    return files.read(split.skippingBadRecords(), sink).checksum();
   }
 
   private RecordFiles.Result parse(Split split, TaskThread thread, Consumer<? super T> visitor)
@@ -234,11 +269,17 @@ public final class RecordTable<T> implements KernelInput {
 
   private void parseAll(TaskThread thread, Consumer<Object> visitor) throws IOException {
     List<Split> all = files.split(input(), Long.MAX_VALUE);
-    if (Scan.hashOfFiles(all) != Wire.decode(Long.class, splits.description())) {
+    Whole loaded = Wire.decode(Whole.class, splits.description());
+    if (Scan.hashOfFiles(all) != loaded.files) {
       throw Scan.changed(input().name());
     }
+    long contents = loaded.files;
     for (Split split : all) {
-      parse(split, thread, visitor);
+      int checksum = parse(split, thread, visitor).checksum();
+      contents = broadcast && split.isLocal() ? Stage.hash(contents, checksum) : contents;
+    }
+    if (contents != loaded.contents) {
+      throw Scan.changed(input().name());
     }
   }
 

@@ -50,6 +50,6 @@ public final class EarlierRecords {
   }
 
   private static Layout layoutOf(Scan.Fingerprint files, int[] partitions) {
-    return new Layout(files, partitions, Wire.encode(Long.class, files.files()));
+    return new Layout(files, partitions, new byte[0]);
   }
 }

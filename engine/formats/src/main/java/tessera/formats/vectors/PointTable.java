@@ -134,6 +134,7 @@ public final class PointTable implements KernelInput {
             .filter(input -> input instanceof Points && input.index() < points.index())
             .map(Points.class::cast)
             .toList();
+    long changeTimes = Scan.changeTimesOfAll(blocks, store);
     PointFiles described = new PointSurvey(store, points, earlier, steps::note).describe(blocks);
     reserve(steps, described, /* mayRefuse= */ true);
     PointCounter.Counted counted = PointCounter.count(steps.tagged(COUNT), points, described);
@@ -144,10 +145,16 @@ public final class PointTable implements KernelInput {
               .formatted(points.location(), input.count(), count));
     }
     List<Split> all = input.runs(points.location(), count, blocks);
-    Scan scan = Scan.list(_ -> List.of(all), steps.placement());
+    Scan scan =
+        Scan.list(Scan.Source.watching(blocks, store, _ -> List.of(all)), steps.placement());
     int[] partitions = scan.matchToPartitions(steps.placement());
     byte[] description = Wire.encode(PointFiles.class, input);
     OwnedSplits.Settled read = OwnedSplits.load(steps.tagged(FILL), scan, partitions, description);
+    // The checksums do not cover the headers.
+    if (Scan.changeTimesOfAll(blocks, store) != changeTimes
+        && !new PointSurvey(store, points, earlier, _ -> {}).describe(blocks).equals(described)) {
+      throw Scan.changed(points.location());
+    }
     for (byte[] flaw : read.reports()) {
       if (flaw.length > 0) {
         throw new BadInputException(new String(flaw, StandardCharsets.UTF_8));

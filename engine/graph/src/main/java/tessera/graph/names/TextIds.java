@@ -21,6 +21,7 @@ import tessera.core.input.Split;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.table.dense.DenseKeys;
 import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.ReadSummary;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.graph.ids.VertexLines;
@@ -111,8 +112,11 @@ public final class TextIds implements VertexIds, Import.Names {
     speller.prefetch(vertices, count);
   }
 
-  /** Visits the {@code id value} records of a split, with -1 for an id that the graph lacks. */
-  public void readValues(
+  /**
+   * Visits the {@code id value} records of a split, with -1 for an id that the graph lacks. Returns
+   * the split's checksum.
+   */
+  public int readValues(
       EdgeReader source,
       Split split,
       EdgeReader.Columns columns,
@@ -121,21 +125,24 @@ public final class TextIds implements VertexIds, Import.Names {
     ValueBatch batch = new ValueBatch(visitor);
     // Spaces beside a tab are part of an id that a job wrote, but no part of one among the edges.
     boolean mayBePadded = columns == EdgeReader.Columns.VALUES;
-    source.readText(
-        mayBePadded ? split : listed.withSyntax(split),
-        columns,
-        records -> {
-          run.thread().checkAborted();
-          for (int i = 0; i < records.count(); i++) {
-            if (mayBePadded) {
-              batch.orElseTrimmed(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
-            }
-            byte[] name =
-                listed.name(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
-            batch.add(keyOf(name), KeyHash.of(name, 0, name.length) >>> 11, records.weights[i]);
-          }
-        });
+    ReadSummary read =
+        source.readText(
+            mayBePadded ? split : listed.withSyntax(split),
+            columns,
+            records -> {
+              run.thread().checkAborted();
+              for (int i = 0; i < records.count(); i++) {
+                if (mayBePadded) {
+                  batch.orElseTrimmed(
+                      records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
+                }
+                byte[] name =
+                    listed.name(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
+                batch.add(keyOf(name), KeyHash.of(name, 0, name.length) >>> 11, records.weights[i]);
+              }
+            });
     batch.flush();
+    return read.checksum();
   }
 
   @Override

@@ -142,12 +142,13 @@ final class SavedValues implements EdgeReader {
       blocks = new SavedBlocks(part);
     }
 
-    void add(EdgeReader reader, Split split, Columns columns) throws IOException {
-      if (spelling.text) {
-        reader.readText(split, columns, this::addTexts);
-      } else {
-        reader.read(split, columns, this::addNumbers);
-      }
+    /** Returns the split's checksum. */
+    int add(EdgeReader reader, Split split, Columns columns) throws IOException {
+      ReadSummary read =
+          spelling.text
+              ? reader.readText(split, columns, this::addTexts)
+              : reader.read(split, columns, this::addNumbers);
+      return read.checksum();
     }
 
     private void addNumbers(long[] ids, long[] signs, double[] numbers, int count) {

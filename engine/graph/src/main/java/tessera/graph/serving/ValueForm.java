@@ -23,7 +23,6 @@ import tessera.core.upgrade.EarlierLoad;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
-import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.VertexValues;
 import tessera.graph.serving.SavedValues.Section;
@@ -31,7 +30,6 @@ import tessera.graph.serving.SavedValues.Sections;
 import tessera.graph.serving.SavedValues.Spelling;
 import tessera.graph.values.ListedIds;
 import tessera.graph.values.ValueTable;
-import tessera.protocol.Fault;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -42,15 +40,11 @@ import tessera.protocol.Wire;
  */
 final class ValueForm implements SavedForm {
   private final VertexValues values;
-  private final List<GraphInput> graphs;
+  private final Declarations job;
 
   ValueForm(VertexValues values, Declarations job) {
     this.values = values;
-    graphs =
-        job.allInputs().stream()
-            .filter(Graph.class::isInstance)
-            .map(graph -> ((Graph) graph).input())
-            .toList();
+    this.job = job;
   }
 
   @Override
@@ -71,7 +65,11 @@ final class ValueForm implements SavedForm {
     ValueParser(FileStore store, LocalFiles localFiles) {
       this.store = store;
       reader = Storage.links(store);
-      table = new ValueTable(values, reader, localFiles);
+      // The layout of an earlier release has each split once.
+      table =
+          store.rules().isEarlier()
+              ? new ValueTable(values, reader, localFiles)
+              : new ValueTable(values, job, store, localFiles);
     }
 
     @Override
@@ -105,16 +103,16 @@ final class ValueForm implements SavedForm {
     private byte[] write(int partition, TaskThread thread, OutputStream part) throws IOException {
       List<Split> splits = table.splitsOf(partition);
       List<Section> sections = new ArrayList<>();
-      for (Columns columns : splits.isEmpty() ? List.<Columns>of() : readings()) {
-        sections.add(write(Spelling.ofNumbers(columns), columns, splits, thread, part));
-        for (GraphInput graph : graphs) {
+      for (Columns columns : splits.isEmpty() ? List.<Columns>of() : ValueTable.columnsOf(values)) {
+        sections.add(write(Spelling.ofNumbers(columns), columns, partition, splits, thread, part));
+        for (GraphInput graph : ValueTable.graphsOf(job)) {
           List<Split> read =
               columns == Columns.VALUES
                   ? splits
                   : splits.stream().map(new ListedIds(graph, store)::withSyntax).toList();
           Spelling text = Spelling.ofText(columns, read.getFirst());
           if (sections.stream().noneMatch(each -> each.spelling().equals(text))) {
-            sections.add(write(text, columns, read, thread, part));
+            sections.add(write(text, columns, partition, read, thread, part));
           }
         }
       }
@@ -124,36 +122,25 @@ final class ValueForm implements SavedForm {
       return Wire.encode(Sections.class, new Sections(sections));
     }
 
-    private List<Columns> readings() {
-      return values.idsOnly()
-          ? List.of(Columns.IDS, Columns.WEIGHTED_IDS)
-          : List.of(Columns.VALUES);
-    }
-
     private Section write(
         Spelling spelling,
         Columns columns,
+        int partition,
         List<Split> splits,
         TaskThread thread,
         OutputStream part)
         throws IOException {
       var writer = new SavedValues.Writer(spelling, part, thread);
+      List<Integer> checksums = new ArrayList<>();
       for (Split split : splits) {
         try {
-          writer.add(reader, split, columns);
+          checksums.add(writer.add(reader, split, columns));
         } catch (BadInputException e) {
-          // Only what is wrong with the content would be wrong in every later read too.
-          boolean unchanged =
-              store
-                  .describe(split.location())
-                  .filter(file -> file.version().equals(split.version()))
-                  .isPresent();
-          if (!unchanged || !(Fault.of(e) instanceof Fault.OfJob)) {
-            throw e;
-          }
+          ValueTable.requireOfContent(e, split, store);
           return writer.finish(Optional.of(String.valueOf(e.getMessage())));
         }
       }
+      table.verify(partition, checksums);
       return writer.finish(Optional.empty());
     }
   }

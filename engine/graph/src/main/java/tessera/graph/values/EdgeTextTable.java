@@ -1,5 +1,6 @@
 package tessera.graph.values;
 
+import tessera.core.step.TaskThread;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -7,7 +8,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import tessera.api.ByteSlice;
 import tessera.api.Fields;
 import tessera.core.input.LocalFiles;
@@ -39,6 +42,8 @@ public final class EdgeTextTable extends UnreadSplits {
         texts.name(),
         texts.graph().input().files(),
         Storage.links(store, texts.graph().input().edgeOptions()),
+        Optional.of(store),
+        List.of((split, thread) -> read(texts, store, split, thread, _ -> false)),
         files);
     this.texts = texts;
     this.store = store;
@@ -50,19 +55,27 @@ public final class EdgeTextTable extends UnreadSplits {
         (EdgeTexts.View)
             (ids, visitor) -> {
               Batch batch = new Batch(ids, visitor);
-              var last = new EdgeOptions.Filter(List.of(texts.column()), batch::add);
-              EdgeReader reader =
-                  Storage.links(store, texts.graph().input().edgeOptions().withFilter(last));
+              List<Integer> checksums = new ArrayList<>();
               for (Split split : splitsOf(run.partition())) {
                 try {
-                  reader.readText(
-                      split, EdgeReader.Columns.LINKS, _ -> run.thread().checkAborted());
+                  checksums.add(read(texts, store, split, run.thread(), batch::add));
                 } catch (IOException e) {
                   throw new Failure.At("reading " + split.location(), e);
                 }
               }
+              verify(run.partition(), checksums);
               batch.flush();
             };
+  }
+
+  /** Returns the split's checksum. */
+  private static int read(
+      EdgeTexts texts, FileStore store, Split split, TaskThread thread, Predicate<Fields> edges)
+      throws IOException {
+    var last = new EdgeOptions.Filter(List.of(texts.column()), edges);
+    return Storage.links(store, texts.graph().input().edgeOptions().withFilter(last))
+        .readText(split, EdgeReader.Columns.LINKS, _ -> thread.checkAborted())
+        .checksum();
   }
 
   /** Edges whose ids are looked up together, each distinct one once. */

@@ -1,7 +1,9 @@
 package tessera.graph.values;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
@@ -9,27 +11,110 @@ import tessera.api.DoubleTable;
 import tessera.api.FileInput;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Split;
-import tessera.core.stage.OwnedSplits;
+import tessera.core.job.Declarations;
+import tessera.core.spi.FileStore;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
+import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.graph.ids.Bits;
 import tessera.graph.names.TextIds;
 import tessera.protocol.Failure;
+import tessera.protocol.Fault;
 import tessera.protocol.Placement;
 
 /** An earlier job's results, or a list of ids. */
 public final class ValueTable extends UnreadSplits {
   private static final Pattern SET = Pattern.compile("(?i)(?<=/)set=[^/]*(?=/)");
 
+  /** In place of a checksum. No {@code int} has this value. */
+  private static final long UNREADABLE = Long.MAX_VALUE;
+
   private final VertexValues values;
 
+  /** For values that cannot have changed unnoticed. */
   public ValueTable(VertexValues values, EdgeReader source, LocalFiles files) {
-    super(values.name(), FileInput.of(values.location()), source, files);
+    super(
+        values.name(), FileInput.of(values.location()), source, Optional.empty(), List.of(), files);
     this.values = values;
+  }
+
+  /** For values in files, which may be read with the ids of any of the job's graphs. */
+  public ValueTable(VertexValues values, Declarations job, FileStore store, LocalFiles files) {
+    super(
+        values.name(),
+        FileInput.of(values.location()),
+        Storage.links(store),
+        Optional.of(store),
+        readingsOf(values, job, store),
+        files);
+    this.values = values;
+  }
+
+  /** What kernels may ask a record for. */
+  public static List<Columns> columnsOf(VertexValues values) {
+    return values.idsOnly() ? List.of(Columns.IDS, Columns.WEIGHTED_IDS) : List.of(Columns.VALUES);
+  }
+
+  public static List<GraphInput> graphsOf(Declarations job) {
+    return job.allInputs().stream()
+        .filter(Graph.class::isInstance)
+        .map(graph -> ((Graph) graph).input())
+        .toList();
+  }
+
+  /**
+   * Throws the error unless it is about the content, which every later read would find wrong too.
+   */
+  public static void requireOfContent(BadInputException error, Split split, FileStore store)
+      throws IOException {
+    boolean unchanged =
+        store
+            .describe(split.location())
+            .filter(file -> file.version().equals(split.version()))
+            .isPresent();
+    if (!unchanged || !(Fault.of(error) instanceof Fault.OfJob)) {
+      throw error;
+    }
+  }
+
+  private static List<Reading> readingsOf(VertexValues values, Declarations job, FileStore store) {
+    EdgeReader reader = Storage.links(store);
+    List<Reading> all = new ArrayList<>();
+    for (Columns columns : columnsOf(values)) {
+      all.add(
+          (split, thread) ->
+              reader.read(split, columns, (_, _, _, _) -> thread.checkAborted()).checksum());
+      Reading text =
+          (split, thread) -> reader.readText(split, columns, _ -> thread.checkAborted()).checksum();
+      if (columns == Columns.VALUES) {
+        all.add(text);
+      } else {
+        for (GraphInput graph : graphsOf(job)) {
+          all.add(
+              (split, thread) ->
+                  text.checksumOf(new ListedIds(graph, store).withSyntax(split), thread));
+        }
+      }
+    }
+    return all.stream().map(reading -> orUnreadable(reading, store)).toList();
+  }
+
+  /** The error is left to a kernel that does read the split in this way. */
+  private static Reading orUnreadable(Reading reading, FileStore store) {
+    return (split, thread) -> {
+      try {
+        return reading.checksumOf(split, thread);
+      } catch (BadInputException e) {
+        requireOfContent(e, split, store);
+        return UNREADABLE;
+      }
+    };
   }
 
   @Override
@@ -76,18 +161,22 @@ public final class ValueTable extends UnreadSplits {
       }
 
       private void read(Columns columns, VertexIds ids, VertexValues.WeightedVisitor visitor) {
-        for (OwnedSplits.Held<Split> held : splits.of(partition)) {
+        List<Integer> checksums = new ArrayList<>();
+        for (Split split : splitsOf(partition)) {
           try {
             if (ids instanceof TextIds text) {
-              text.readValues(source, held.split(), columns, visitor);
+              checksums.add(text.readValues(source, split, columns, visitor));
             } else {
               EdgeReader.Sink sink = numbersTo(visitor, columns, ids.areSigned(), thread);
-              held.verify(source.read(held.split(), columns, sink).checksum());
+              checksums.add(source.read(split, columns, sink).checksum());
             }
           } catch (IOException e) {
             // Placed, so that it counts as a fault of storage and not as a bug in the kernel.
-            throw new Failure.At("reading " + held.split().location(), e);
+            throw new Failure.At("reading " + split.location(), e);
           }
+        }
+        if (columnsOf(values).contains(columns)) {
+          verify(partition, checksums);
         }
       }
     };

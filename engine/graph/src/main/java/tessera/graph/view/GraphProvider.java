@@ -14,8 +14,6 @@ import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
-import tessera.formats.Storage;
-import tessera.formats.edges.EdgeReader;
 import tessera.graph.EdgeTexts;
 import tessera.graph.Graph;
 import tessera.graph.GraphColumn;
@@ -41,7 +39,7 @@ public final class GraphProvider implements InputProvider {
   @Override
   public Optional<KernelInput> open(
       Input<?> handle, Declarations job, Environment environment, LocalFiles localFiles) {
-    EdgeReader source = Storage.links(environment.files());
+
     return switch (handle) {
       case Graph graph when graph.builtFrom().isPresent() ->
           Optional.of(new BuiltGraphTable(graph, localFiles, job.denseBytesPerKey(graph)));
@@ -56,7 +54,8 @@ public final class GraphProvider implements InputProvider {
       case GraphColumn column -> Optional.of(new ColumnTable(column));
       case EdgeTexts texts ->
           Optional.of(new EdgeTextTable(texts, environment.files(), localFiles));
-      case VertexValues values -> Optional.of(new ValueTable(values, source, localFiles));
+      case VertexValues values ->
+          Optional.of(new ValueTable(values, job, environment.files(), localFiles));
       default -> Optional.empty();
     };
   }
