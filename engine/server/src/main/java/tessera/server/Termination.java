@@ -18,6 +18,9 @@ final class Termination {
    */
   private static final boolean HELD = Boolean.getBoolean("tessera.termination.held");
 
+  /** Whether the launcher itself got the signal, before it became this JVM. */
+  private static final boolean RECEIVED = Boolean.getBoolean("tessera.termination.received");
+
   private Termination() {}
 
   /**
@@ -25,6 +28,9 @@ final class Termination {
    * hooks close the stores meanwhile.
    */
   static void handle(Runnable handler) {
+    if (RECEIVED) {
+      handler.run();
+    }
     if (HELD) {
       Thread.ofPlatform().daemon().name("termination").start(() -> release(handler));
     } else {
