@@ -13,18 +13,15 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - `id|id|title`, with text ids that are no URLs and differing numbers of bars, needs `--separator`. Float ids in sets of seeds and in `graph load` may be read as `2.0`.
 - With `--changes`, `--normalize` on a graph that is not normal still normalizes `--removed`, as in 0.2.0.
 - These are refused: sets of seeds in Parquet or JSON without weights, versions such as `9e10` in `--latest-by`, `IS NULL` on a struct, and Common Crawl's names in `graph load`.
-- A stall can cancel a slow crawler's call within its first MiB.
-- A frame that is staged on HDFS or S3 has that place's permissions. Without `/proc`, a frontier admits every local user. A dashboard on loopback shows job names, aggregates and hot keys to every local user.
-- A client that meets a revoked node before any valid one, and has no note of it, trusts it. Programs such as curl must check `GET /v1/revoked` themselves.
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
 - At the upgrade, a backup of the only controller's files from 0.2.0 passes for the original until a worker that knows better is heard. A clone of a whole block device, with the same addresses, passes for its original.
 - On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
 - Holders outside a serving job look for their files only every 5 s. A backup's `_MANIFEST` need not get three copies on HDFS.
 - A cluster on a copy of an outside ZooKeeper passes for its original. A copy of a cluster that cancels a serving job removes the original's claim on its `--output`. After `chown -R` a cluster takes itself for a copy, and leaves files behind.
 - Two clusters with one store, job name and HTTP `submission` would sweep each other's files.
-- Without a leader, the dashboard answers a token that it has not seen with 503, not 401. It was once seen to say that a starting worker has no part in its job.
+- The dashboard was once seen to say that a starting worker has no part in its job.
 - A move may prepare for 10 s before it saves, so a worker that is killed sooner after its notice costs rounds.
-- `lost_seconds` leaves out an outage in which every worker restarted too, and `removed_by_where` the links of files that were skipped.
+- `removed_by_where` leaves out the links of files that were skipped.
 - A header of `--redirects` with unusual words is read in order, and `GMT` beside `BST` is refused in `--latest-by`.
 
 ## Other leads

@@ -47,7 +47,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 37 | A job's code can read the nodes' key | No bug, by reading: `submit` is the right to run code as the nodes' user, and nobody has it until it is granted. Renewing and revoking the nodes' credentials now takes back what such code copied |
 | 38 | Any local user can delete a frontier's queues; `update` can fill a job | Fixed: [entry](../bugs/frontier/any-local-user-can-delete-queues.md), `LocalUsersTest`. The second is no bug, by reading: the role must be granted, and a failed job keeps its saved updates |
 | 39 | `run --debug` opens an unprotected port | No bug, by reading: it is off by default, only on loopback, and refused with `--cluster`. The JVM's debugging protocol has no authentication |
-| 40 | The dashboard is plain HTTP, and its token never changes | Fixed for the token: [entry](../bugs/credentials/revoked-node-keeps-the-dashboards-token.md), `CredentialsIT`. Plain HTTP is no bug: by default it is on loopback, with no token and no logs |
+| 40 | The dashboard is plain HTTP, and its token never changes | Fixed for the token: [entry](../bugs/credentials/revoked-node-keeps-the-dashboards-token.md), `CredentialsIT`. Plain HTTP is no bug: by default it is on loopback, shows no logs, and [asks other users for the token](../bugs/dashboard/every-local-user-sees-the-dashboard.md) |
 | 41 | On YARN credentials expire for good, and are readable without Kerberos | Fixed for the expiry: [entry](../bugs/controller-disks/yarn-ends-a-cluster-that-has-saved-data.md), `YarnIT`. By reading, the rest has no fix: such a Hadoop lets anyone act as any user |
 | 42 | Two `yarn up` commands both pass without hard links; `renew` cannot replace damaged credentials | Fixed: [entry](../bugs/credentials/two-yarn-ups-delete-keys.md), `ApplicationFileTest`, `CredentialsTest` |
 | 43 | `import --graph` without room never ends | Fixed, in the simulator: [entry](../bugs/copies/full-disks-hold-a-result-for-half-an-hour.md), `KeptGraphFaultsTest.changeForWhichDisksLackRoomSaysSoAndLeavesTheOldGraph` |

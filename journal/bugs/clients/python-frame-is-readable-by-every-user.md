@@ -13,3 +13,5 @@ Date: 2027-01-09. Status: fixed.
 **Test.** `test_a_job_on_a_frame_can_be_attached_to_and_its_file_is_private`, seen to fail without the fix.
 
 **Cost.** The compressed frame is held in memory once. A cluster of another user needs `staging`.
+
+**On HDFS and S3** a frame has the permissions of its place, as a job's output does. By reading, that is no bug: nothing is staged there unless the user names the place, S3 goes by the bucket's policy, and on HDFS the cluster may run as another user. The manual says to name a place that others cannot read.

@@ -11,4 +11,4 @@ Date: 2027-01-09. Status: fixed.
 **Tests.** `CredentialsIT.revokingANodeChangesTheDashboardsToken`, which failed without the fix, and the case `revoked-node-keeps-the-dashboards-token`.
 `LeadershipTest.newSecretShutsOutTheOldPasswordAndControllersGoOnOnceTheyHaveIt` calls a method of the fix, so it was not run without it.
 
-**Cost.** Scrapers need the new token. A dashboard with a token asks the leader once more for each request for data, and `status --token` waits for a leader. With an outside ZooKeeper, the operator must copy `secret.pem` to the controllers, and the old password works until the first has it.
+**Cost.** Scrapers need the new token. A dashboard with a token asks the leader once more for each request for data, and `status --token` waits for a leader. Without a leader, a token that the dashboard has not seen gets 503. That is no bug: it may be the new token, so 401 could be false, and nothing is shown (`DashboardTest.withoutALeaderAnUnseenTokenIsNeitherAdmittedNorCalledWrong`). With an outside ZooKeeper, the operator must copy `secret.pem` to the controllers, and the old password works until the first has it.

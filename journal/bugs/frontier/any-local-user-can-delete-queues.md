@@ -11,4 +11,6 @@ A token or a Unix socket would shut out URLFrontier's clients, which know neithe
 
 **Test.** `LocalUsersTest`, with a copy of the kernel's table in which the sockets are another user's. It uses the new class, and was seen to fail when that admits every user.
 
-**Cost.** A crawler that runs as another user must be listed. Each connection reads the table once. Systems without `/proc` still admit every local user.
+**Cost.** A crawler that runs as another user must be listed. Each connection reads the table once.
+
+**Without `/proc`** the first fix still admitted everyone. `SocketOwners` now asks `lsof` there, and whom that does not show is refused (`SocketOwnersTest`, `LocalUsersTest.withoutProcAnUnknownUserIsNotAdmitted`). That was tried only with Linux's `lsof`, not on macOS.

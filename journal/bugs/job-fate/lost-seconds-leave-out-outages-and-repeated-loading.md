@@ -14,4 +14,6 @@ A load now names its sections: each wave of tasks, the drafts, the exchange of k
 
 **The first fix** kept only the latest gap, so a leader that died before the job had recovered hid the outage before it. An independent check found that (`outage-before-a-brief-leader-is-not-lost`). Workers now report the gaps before the last eight terms, and a recovery counts those since the job last ran. `CostOfFaultsTest.outageCountsOnceThoughTheNextLeaderDiesBeforeTheRecovery` was seen to fail without that.
 
-**Limits.** If every worker restarts too, nobody has timed the outage, and it does not count. The figure for a load is an estimate, and a new leader does not know which sections were finished before it.
+**If every worker restarts too,** nobody has timed the outage. Pages of events now have the date of their write, and a batch job goes by the last. `CostOfFaultsTest.outageInWhichEveryMachineRestartedCountsAsLost` was seen to fail without that.
+
+**Limits.** For a serving job, which may have been idle, such an outage still does not count (`ServingOutageTest`, a known bug). The figure for a load is an estimate, and a new leader does not know which sections were finished before it.

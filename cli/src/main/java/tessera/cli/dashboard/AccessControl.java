@@ -3,32 +3,69 @@ package tessera.cli.dashboard;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.cli.http.HttpReply;
 import tessera.client.RequestException;
+import tessera.net.SocketOwners;
 
-/** Decides who may look: anyone on this machine if there is no token, or else whoever has it. */
+/** Decides who may look: whoever has the token, and on loopback also our own user and root. */
 final class AccessControl {
   private static final String BEARER = "Bearer ";
 
-  private final Optional<Supplier<String>> token;
+  private final Supplier<String> token;
+  private final Optional<SocketOwners> loopback;
   private final int port;
   private volatile String lastKnown = "";
 
-  /** The supplier of the token asks the leader, and throws if there is none. */
-  AccessControl(Optional<Supplier<String>> token, int port) {
+  /**
+   * Without the owners of sockets, everyone needs the token.
+   *
+   * @param token asks the leader, and throws if there is none
+   */
+  AccessControl(Supplier<String> token, Optional<SocketOwners> loopback, int port) {
     this.token = token;
+    this.loopback = loopback;
     this.port = port;
   }
 
-  /** A job may print secrets, so its log is not for everyone who can log in to this machine. */
+  /** A job may print secrets, and a port on loopback may have been forwarded to anyone. */
   boolean showsLogs() {
-    return token.isPresent();
+    return loopback.isEmpty();
+  }
+
+  /** One connection. Its owner is looked up once, at its first request that needs it. */
+  final class Visitor {
+    private final InetSocketAddress peer;
+    private final InetSocketAddress local;
+    private @Nullable Boolean isOwner;
+
+    Visitor(InetSocketAddress peer, InetSocketAddress local) {
+      this.peer = peer;
+      this.local = local;
+    }
+
+    String host() {
+      return peer.getHostString();
+    }
+
+    private synchronized boolean needsNoToken() {
+      if (isOwner == null) {
+        try {
+          isOwner = loopback.isPresent() && loopback.get().strangerAt(peer, local).isEmpty();
+        } catch (IOException _) {
+          return false;
+        }
+      }
+      return isOwner;
+    }
   }
 
   /**
@@ -36,8 +73,9 @@ final class AccessControl {
    *
    * @param forData false for the page's own files, which must also load while there is no leader
    */
-  Optional<HttpReply> stop(HttpHeaders request, String path, String tokenInQuery, boolean forData) {
-    if (token.isEmpty()) {
+  Optional<HttpReply> stop(
+      Visitor visitor, HttpHeaders request, String path, String tokenInQuery, boolean forData) {
+    if (visitor.needsNoToken()) {
       // A web page can point a name of its own at loopback, but cannot hide that name.
       String host = request.get("Host", "localhost");
       boolean loopback = host.matches("(?i)(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
@@ -57,7 +95,7 @@ final class AccessControl {
     String known = lastKnown;
     if (!offered.isEmpty() && (forData || !isAmong(known, offered))) {
       try {
-        known = token.get().get();
+        known = token.get();
       } catch (RequestException e) {
         if (isAmong(known, offered)) {
           throw e;

@@ -2,6 +2,7 @@ package tessera.cli.dashboard;
 
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -14,6 +15,7 @@ import tessera.cli.http.HttpConnection;
 import tessera.client.ProtocolClient;
 import tessera.core.task.FairQuota;
 import tessera.net.ConnectionLimiter;
+import tessera.net.SocketOwners;
 import tessera.net.Transport;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
@@ -23,7 +25,7 @@ import tessera.net.cluster.ClusterDirectory;
  * without Netty, which is then still loading.
  *
  * @param host at which others reach it
- * @param token what it asks for, if it listens beyond loopback
+ * @param token what it asks of everyone, if it listens beyond loopback
  */
 public record Dashboard(ServerSocketChannel port, String host, Optional<Token> token) {
   private static final int FIRST_PORT = 7300;
@@ -79,24 +81,39 @@ public record Dashboard(ServerSocketChannel port, String host, Optional<Token> t
   }
 
   /** Begins to answer, on daemon threads. */
-  public void open(ProtocolClient client, String clusterId, BooleanSupplier voting) {
+  public void open(ProtocolClient client, ClusterDirectory cluster, BooleanSupplier voting) {
     ProtocolClient leader = client.withTimeout(LeaderSource.PATIENCE);
-    serve(new LeaderSource(client, clusterId, voting), token.map(own -> () -> own.current(leader)));
+    Optional<SocketOwners> loopback =
+        Optional.of(SocketOwners.under(SocketOwners.OWN_PROC)).filter(_ -> token.isEmpty());
+    serve(
+        new LeaderSource(client, cluster.id(), voting),
+        () -> tokenOf(cluster).current(leader),
+        loopback);
+  }
+
+  /** On loopback the secret is read only for another user, so a controller starts without it. */
+  private Token tokenOf(ClusterDirectory cluster) {
+    try {
+      return token.isPresent() ? token.get() : new Token(cluster);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   /** Returns the listener's thread, whose shutdown closes the port. */
-  EventLoopGroup serve(ClusterSource source, Optional<Supplier<String>> currentToken) {
-    AccessControl access = new AccessControl(currentToken, port.socket().getLocalPort());
+  EventLoopGroup serve(
+      ClusterSource source, Supplier<String> token, Optional<SocketOwners> loopback) {
+    AccessControl access = new AccessControl(token, loopback, port.socket().getLocalPort());
     FairQuota openRequests = new FairQuota(Routes.MAX_OPEN_REQUESTS);
     var limiter = new ConnectionLimiter(MAX_CONNECTIONS, MAX_UNREAD_BYTES, System::nanoTime);
     return Transport.serve(
         "dashboard",
         port,
         channel -> {
-          String client = channel.remoteAddress().getHostString();
-          var limits = new HttpConnection.Limits(client, MAX_BODY_BYTES, 10, 30);
+          var visitor = access.new Visitor(channel.remoteAddress(), channel.localAddress());
+          var limits = new HttpConnection.Limits(visitor.host(), MAX_BODY_BYTES, 10, 30);
           HttpConnection.install(
-              channel, limits, limiter, new Routes(source, access, client, openRequests));
+              channel, limits, limiter, new Routes(source, access, visitor, openRequests));
         });
   }
 }

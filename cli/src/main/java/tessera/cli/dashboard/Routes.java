@@ -15,7 +15,11 @@ import tessera.client.RequestException;
 import tessera.core.task.FairQuota;
 
 /** What is at each of the dashboard's paths. Nothing here changes anything. */
-record Routes(ClusterSource source, AccessControl access, String host, FairQuota openRequests)
+record Routes(
+    ClusterSource source,
+    AccessControl access,
+    AccessControl.Visitor visitor,
+    FairQuota openRequests)
     implements HttpConnection.Handler {
   private static final Map<String, String> TYPES =
       Map.of(
@@ -54,7 +58,7 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
       }
       boolean forData = DATA.contains(uri.path());
       Optional<HttpReply> refusal =
-          access.stop(request.headers(), uri.path(), parameter(uri, "token", ""), forData);
+          access.stop(visitor, request.headers(), uri.path(), parameter(uri, "token", ""), forData);
       return refusal.isPresent() ? refusal.get() : admitted(uri);
     } catch (RequestException e) {
       return HttpReply.text(503, String.valueOf(e.getMessage()));
@@ -69,7 +73,7 @@ record Routes(ClusterSource source, AccessControl access, String host, FairQuota
       return asset(path.equals("/") ? "/index.html" : path);
     }
     // By path too, so that a host whose pages wait for events can still have its metrics.
-    Object client = List.of(host, path.equals("/metrics"));
+    Object client = List.of(visitor.host(), path.equals("/metrics"));
     String job = parameter(uri, "job", "");
     long after = Long.parseLong(parameter(uri, "after", "0"));
     if (!openRequests.tryAcquire(client, 1)) {

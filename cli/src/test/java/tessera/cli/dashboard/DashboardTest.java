@@ -8,15 +8,26 @@ import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tessera.cli.Browser;
+import tessera.cli.command.Token;
+import tessera.client.ProtocolClient;
+import tessera.net.SocketOwners;
 import tessera.net.cluster.Address;
+import tessera.net.cluster.Authority;
+import tessera.net.cluster.ClusterDirectory;
+import tessera.net.cluster.FreePorts;
 import tessera.protocol.JobState;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
@@ -119,6 +130,42 @@ class DashboardTest {
   }
 
   @Test
+  void onLoopbackAnotherUserNeedsTheToken(@TempDir Path proc) throws IOException {
+    Path table = Files.createDirectory(proc.resolve("net")).resolve("tcp");
+    String url =
+        serve(new ThousandWorkers(), () -> "secret", Optional.of(SocketOwners.under(proc)));
+    try (Socket socket = new Socket(Address.LOOPBACK, port)) {
+      String line = "0: 0100007F:%04X 0100007F:%04X 01 0:0 0:0 0 54321";
+      Files.writeString(table, line.formatted(socket.getLocalPort(), port));
+      socket
+          .getOutputStream()
+          .write("GET /api/overview HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(socket.getInputStream().readNBytes(12)).asString().contains("401");
+    }
+    assertThat(get(url + "/metrics").statusCode()).as("an unknown user").isEqualTo(401);
+    assertThat(get(url + "/metrics?token=secret").statusCode()).isEqualTo(200);
+    assertThat(get(url + "/health").statusCode()).isEqualTo(200);
+  }
+
+  @Test
+  void withoutALeaderAnUnseenTokenIsNeitherAdmittedNorCalledWrong(@TempDir Path directory)
+      throws IOException {
+    String controller = Address.LOOPBACK + ":" + FreePorts.takeConsecutive(4);
+    var cluster =
+        ClusterDirectory.create(directory, List.of(controller), "", Authority.DEFAULT_VALIDITY);
+    Token token = new Token(cluster);
+    try (ProtocolClient client = ProtocolClient.connect(cluster)) {
+      ProtocolClient leader = client.withTimeout(Duration.ofMillis(100));
+      String url = serve(new ThousandWorkers(), () -> token.current(leader), Optional.empty());
+
+      var answer = get(url + "/metrics?token=perhaps-the-new-one");
+      assertThat(answer.statusCode()).isEqualTo(503);
+      assertThat(answer.body()).doesNotContain(controller);
+      assertThat(get(url + "/metrics").statusCode()).isEqualTo(401);
+    }
+  }
+
+  @Test
   void metricsAreInPrometheusFormat() throws IOException {
     List<String> lines = get(serve(Optional.empty()) + "/metrics").body().lines().toList();
     assertThat(lines)
@@ -214,9 +261,15 @@ class DashboardTest {
   }
 
   private String serve(ClusterSource source, Optional<String> token) throws IOException {
+    var owners = Optional.of(SocketOwners.under(SocketOwners.OWN_PROC));
+    return serve(source, () -> token.orElse("secret"), owners.filter(_ -> token.isEmpty()));
+  }
+
+  private String serve(ClusterSource source, Supplier<String> token, Optional<SocketOwners> owners)
+      throws IOException {
     Dashboard dashboard = Dashboard.onLoopback(0);
     port = dashboard.port().socket().getLocalPort();
-    server = dashboard.serve(source, token.map(fixed -> () -> fixed));
+    server = dashboard.serve(source, token, owners);
     return dashboard.url();
   }
 

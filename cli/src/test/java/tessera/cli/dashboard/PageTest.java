@@ -11,6 +11,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tessera.cli.Browser;
+import tessera.net.SocketOwners;
 import tessera.protocol.JobState;
 
 /** What an open page says when the cluster behind it changes. */
@@ -25,7 +26,9 @@ class PageTest {
   void open() throws IOException {
     cluster.standbysPage = STANDBY;
     Dashboard dashboard = Dashboard.onLoopback(0);
-    server = dashboard.serve(cluster, Optional.empty());
+    server =
+        dashboard.serve(
+            cluster, () -> "secret", Optional.of(SocketOwners.under(SocketOwners.OWN_PROC)));
     browser = new Browser();
     browser.open(dashboard.url());
     browser.awaitText("barrier", "worker-617");

@@ -26,6 +26,7 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -197,6 +198,17 @@ class NettyNetworkTest {
               assertThat(inbox.frames).isEmpty();
               return again.refusal().orElse("").contains("were revoked");
             });
+  }
+
+  /** Passes only while its bug shows. */
+  @Test
+  @Tag("known-bug")
+  void clientThatNobodyHasToldRefusesARevokedNode() throws Exception {
+    NettyNetwork client = network(grant("client", Role.READ), 0);
+    NettyNetwork revoked = admittingClients(grant("node", Role.NODE), new Echo());
+    admittingClients(credentials, new Echo()).revoke(List.of(revoked.identity().serial()));
+
+    assertThat(echoed(client, revoked).closed).as("the bug shows").isNotDone();
   }
 
   @Test

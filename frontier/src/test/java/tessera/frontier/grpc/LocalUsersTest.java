@@ -55,6 +55,13 @@ class LocalUsersTest {
     }
   }
 
+  @Test
+  void withoutProcAnUnknownUserIsNotAdmitted() {
+    var nobody = new InetSocketAddress(InetAddress.getLoopbackAddress(), 1);
+    LocalUsers users = new LocalUsers(work.resolve("frontier-users"), work);
+    assertThatThrownBy(() -> users.refusal(nobody, nobody)).isInstanceOf(IOException.class);
+  }
+
   /** Reads each table several times, because a reading may leave out a line. */
   private void copySocketsAsThoseOf(String user) throws IOException {
     StringBuilder lines = new StringBuilder();

@@ -142,6 +142,12 @@ public final class SimulatedProcess implements Scheduler {
     return machine.clock();
   }
 
+  /** Unlike the machines' clocks, the date is the same on all of them. */
+  @Override
+  public long unixMillis() {
+    return world.eventQueue().now() / 1_000_000;
+  }
+
   @Override
   public void post(Runnable action) {
     if (alive) {

@@ -138,6 +138,18 @@ class CostOfFaultsTest {
   }
 
   @Test
+  void outageInWhichEveryMachineRestartedCountsAsLost() {
+    Submission job = run(10);
+    awaitRound(job, 11);
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(60 * SECOND);
+    cluster.machines().forEach(cluster::start);
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(numbers(job, "recovery", "lost_seconds").getFirst()).isBetween(60.0, 70.0);
+  }
+
+  @Test
   void outageCountsOnceThoughTheNextLeaderDiesBeforeTheRecovery() {
     Submission job = run(1);
     Machine controller = cluster.controllers().getFirst();

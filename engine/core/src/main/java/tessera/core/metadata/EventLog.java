@@ -11,6 +11,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import tessera.protocol.Event;
+import tessera.protocol.Since;
 import tessera.protocol.Status;
 import tessera.protocol.spi.Scheduler;
 
@@ -32,10 +33,13 @@ public final class EventLog {
   /** The page of rarer events from pages that have gone. */
   private static final long OLD = 0;
 
-  private record Page(List<Event> events) {}
+  private record Page(List<Event> events, @Since(10) long writtenUnixMillis) {}
 
   /** Shares the events' clock, and is written with them. */
   public final Phases phases;
+
+  /** From the last write of an earlier term to the start of this one, by two machines' clocks. */
+  public final long nanosBeforeTerm;
 
   private final Term term;
   private final Scheduler scheduler;
@@ -52,10 +56,13 @@ public final class EventLog {
     this.term = term;
     this.scheduler = scheduler;
     this.prefix = prefix;
+    long written = 0;
     for (var page : term.inheritedUnder(prefix, Page.class).entrySet()) {
       long number = Long.parseLong(page.getKey().substring(prefix.length()));
       pages.put(number, new ArrayList<>(page.getValue().events));
+      written = Math.max(written, page.getValue().writtenUnixMillis);
     }
+    nanosBeforeTerm = written == 0 ? 0 : Math.max(0, scheduler.unixMillis() - written) * 1_000_000;
     pages.values().forEach(page -> page.forEach(this::count));
     restartClock();
     phases = new Phases(term, "phases-of-" + prefix, this::elapsedNanos);
@@ -73,7 +80,7 @@ public final class EventLog {
     originNanos -= nanos;
   }
 
-  /** The job's age, without the time until a resume, or in which the whole cluster was down. */
+  /** The job's age, without the time until a resume. */
   public long elapsedNanos() {
     return scheduler.nowNanos() - originNanos;
   }
@@ -147,7 +154,7 @@ public final class EventLog {
       if (page == null) {
         changes.delete(prefix + number);
       } else {
-        changes.put(prefix + number, Page.class, new Page(page));
+        changes.put(prefix + number, Page.class, new Page(page, scheduler.unixMillis()));
       }
     }
     unwritten.clear();

@@ -80,7 +80,12 @@ public final class Jobs {
 
   public void inherit() {
     JobMetadata.inherited(term, environment.scheduler())
-        .forEach(metadata -> add(metadata, "a new controller took over", this::leaderlessNanos));
+        .forEach(
+            metadata ->
+                add(
+                    metadata,
+                    "a new controller took over",
+                    since -> leaderlessNanos(metadata, since)));
     storageCleanup.inherit();
   }
 
@@ -94,15 +99,18 @@ public final class Jobs {
   }
 
   /**
-   * Since a term. Each gap is as the worker saw it that was without a leader for the least time.
+   * Since a term. Each gap is as the worker saw it that was without a leader for the least time. If
+   * all have restarted too, the date of the job's last event tells, unless it may have been idle.
    */
-  private long leaderlessNanos(long sinceTerm) {
+  private long leaderlessNanos(JobMetadata job, long sinceTerm) {
     Map<Long, Long> millis = new TreeMap<>();
     failureDetector.heartbeats().stream()
         .flatMap(each -> each.leaderlessMillis().entrySet().stream())
         .filter(gap -> gap.getKey() > sinceTerm)
         .forEach(gap -> millis.merge(gap.getKey(), gap.getValue(), Math::min));
-    return millis.values().stream().mapToLong(each -> each * 1_000_000).sum();
+    return millis.isEmpty() && !job.job().serves()
+        ? job.events.nanosBeforeTerm
+        : millis.values().stream().mapToLong(each -> each * 1_000_000).sum();
   }
 
   private JobRun add(JobMetadata metadata, String cause, LongUnaryOperator leaderlessNanos) {
