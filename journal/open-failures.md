@@ -17,8 +17,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - At the upgrade, a backup of the only controller's files from 0.2.0 passes for the original until a worker that knows better is heard. A clone of a whole block device, with the same addresses, passes for its original.
 - On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
 - Holders outside a serving job look for their files only every 5 s. A backup's `_MANIFEST` need not get three copies on HDFS.
-- A cluster on a copy of an outside ZooKeeper passes for its original. A copy of a cluster that cancels a serving job removes the original's claim on its `--output`. After `chown -R` a cluster takes itself for a copy, and leaves files behind.
-- Two clusters with one store, job name and HTTP `submission` would sweep each other's files.
+- After `chown -R` a cluster takes itself for a copy, and leaves files behind.
 - The dashboard was once seen to say that a starting worker has no part in its job.
 - A move may prepare for 10 s before it saves, so a worker that is killed sooner after its notice costs rounds.
 - `removed_by_where` leaves out the links of files that were skipped.
@@ -30,7 +29,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - Spark's times in ORC may be in its JVM's zone.
 - **Seen:** `--where 'status > dst'` silently drops changes that lack `status`, since the comparison names another column too. With text ids, the JSON number `1e9999999999` ends a job with a stack trace.
 - **Seen:** on a busy machine the scenario `steadily_slow_worker` never named its slow worker. `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. Neither cause is known.
-- `cp -r` of a running cluster of 0.2.0 may pass for the original.
 - A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.

@@ -22,12 +22,14 @@ While the original is stopped, nothing tells a copy from a move.
 A leader none of whose voting disks is among the recorded ones begins a fork, with a random id, in its first write. A fork deletes only files with its id, and removes a directory only if no other fork has a checkpoint there.
 It reads the files that it inherited, but builds on none: a job saves all again as soon as it has been restored, and copies in a store are made again from the workers. Release 0.2.0 does not take the new names for checkpoints.
 
+It never withdraws a claim on an output that it inherited. With an outside ZooKeeper, the servers' addresses stand in for the disks, and every upgrade begins a fork, since earlier releases recorded none.
+
 Earlier releases recorded no disks. Their state counts as copied if its stamp or its log was last changed after ZooKeeper's last transaction. The stamp alone was tried first, and an independent check beat that with two passes of rsync. Taking every upgrade for a fork would be simpler, but would leave every cluster's files behind once.
 A `chown -R` of a stopped cluster looks like a copy too, which costs only room.
 
 ## What is left
 
 - A clone of a whole block device that keeps the controllers' addresses is not noticed, since it differs in nothing that Tessera records.
-- Nor is a copy that uses a copy of an outside ZooKeeper, whose disks have no ids.
+- Nor is a copy of an outside ZooKeeper at the same addresses.
 - Until the copy has saved its state again, the original may delete what it needs. The copy then fails, and the original loses nothing.
 - A job that had no checkpoint when it was copied loses its directory if the copy cancels it. A batch job that runs in both has one claim on its output, so one of the two may fail.

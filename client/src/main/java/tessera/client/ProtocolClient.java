@@ -290,7 +290,8 @@ public final class ProtocolClient extends Client {
   Reply submit(JobSpec spec, Request.Submit.Unless unless, Optional<Long> replaces) {
     JobSpec stored = spec.store().isEmpty() ? spec.withStore(defaultStore()) : spec;
     Request submit =
-        new Request.Submit(withVolumes(stored).withJarDigest(), unless, replaces, newId());
+        new Request.Submit(
+            withVolumes(stored).withJarDigest().onCluster(cluster.id()), unless, replaces, newId());
     Reply reply;
     while ((reply = ask(submit)) instanceof Reply.JarMissing) {
       JarPart.upload(spec, this::ask);

@@ -1,5 +1,7 @@
 package tessera.protocol;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +28,8 @@ import tessera.protocol.encoding.Bytes;
  *     the leader did
  * @param store an absolute path or URI to which what it saves is also copied, or empty
  * @param inferred further arguments, which were found in its files when it was admitted
+ * @param cluster sets its directories in shared storage apart from those of a job with the same
+ *     name and submission on another cluster. It may be 0 if the submission is random
  */
 public record JobSpec(
     String name,
@@ -41,7 +45,8 @@ public record JobSpec(
     long memoryBytes,
     @Since(9) Volumes volumes,
     @Since(9) String store,
-    @Since(9) List<String> inferred) {
+    @Since(9) List<String> inferred,
+    @Since(10) long cluster) {
   public static final int NEVER = 0;
   public static final int AUTOMATIC = -1;
 
@@ -81,7 +86,8 @@ public record JobSpec(
         memoryBytes,
         Volumes.NONE,
         "",
-        List.of());
+        List.of(),
+        0);
   }
 
   /** What to call a job that is given no name: a bundled job's name, or its class's. */
@@ -102,7 +108,7 @@ public record JobSpec(
   }
 
   public JobSpec withPartitions(int count) {
-    return with(jar, arguments, count, volumes, store, inferred);
+    return with(jar, arguments, count, volumes, store, inferred, cluster);
   }
 
   /** The digest that stands in place of a jar, in hexadecimal. */
@@ -125,19 +131,25 @@ public record JobSpec(
   }
 
   public JobSpec withJar(byte[] other) {
-    return with(other, arguments, partitions, volumes, store, inferred);
+    return with(other, arguments, partitions, volumes, store, inferred, cluster);
   }
 
   public JobSpec withArguments(List<String> others) {
-    return with(jar, others, partitions, volumes, store, inferred);
+    return with(jar, others, partitions, volumes, store, inferred, cluster);
   }
 
   public JobSpec withStore(String other) {
-    return with(jar, arguments, partitions, volumes, other, inferred);
+    return with(jar, arguments, partitions, volumes, other, inferred, cluster);
   }
 
   public JobSpec withVolumes(Volumes other) {
-    return with(jar, arguments, partitions, other, store, inferred);
+    return with(jar, arguments, partitions, other, store, inferred, cluster);
+  }
+
+  /** The same job, on the cluster with this id. */
+  public JobSpec onCluster(String id) {
+    long hash = HexFormat.fromHexDigitsToLong(Bytes.sha256(id.getBytes(UTF_8)), 0, 16);
+    return with(jar, arguments, partitions, volumes, store, inferred, hash);
   }
 
   public JobSpec plusInferred(List<String> more) {
@@ -147,7 +159,8 @@ public record JobSpec(
         partitions,
         volumes,
         store,
-        Stream.concat(inferred.stream(), more.stream()).toList());
+        Stream.concat(inferred.stream(), more.stream()).toList(),
+        cluster);
   }
 
   /** Those that its declarations see. */
@@ -161,7 +174,8 @@ public record JobSpec(
       int partitions,
       Volumes volumes,
       String store,
-      List<String> inferred) {
+      List<String> inferred,
+      long cluster) {
     return new JobSpec(
         name,
         submission,
@@ -176,7 +190,8 @@ public record JobSpec(
         memoryBytes,
         volumes,
         store,
-        inferred);
+        inferred,
+        cluster);
   }
 
   /** A job's name becomes part of paths. */

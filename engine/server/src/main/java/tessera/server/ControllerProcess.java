@@ -163,6 +163,11 @@ public record ControllerProcess(
     }
 
     @Override
+    public List<String> outsideServers() {
+      return ensemble.outsideServers();
+    }
+
+    @Override
     public boolean wasCopiedBeforeUpgrade() {
       return ensemble.wasCopiedBeforeUpgrade();
     }

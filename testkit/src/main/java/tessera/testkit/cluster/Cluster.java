@@ -62,6 +62,8 @@ public final class Cluster {
   private final Map<Machine, Member> members = new HashMap<>();
   private int names;
   private long controllersStarted;
+  private String defaultStore = "";
+  private List<String> outsideServers = List.of();
 
   private record Identity(
       String name, String rack, int threads, long memoryBytes, long heapBytes) {}
@@ -244,7 +246,8 @@ public final class Cluster {
     } else {
       long incarnation = ++controllersStarted << 32;
       var settings =
-          new ControllerSettings(machine.name(), incarnation, 1, STATE, "", addresses(), () -> "");
+          new ControllerSettings(
+              machine.name(), incarnation, 1, STATE, "", addresses(), () -> defaultStore);
       process.post(
           () -> {
             var node =
@@ -255,6 +258,16 @@ public final class Cluster {
             ensemble.stand(process, node::lead, node::standBy);
           });
     }
+  }
+
+  /** Sets the cluster's default for {@code --store}, as its controllers know it. */
+  public void setDefaultStore(String location) {
+    defaultStore = location;
+  }
+
+  /** Has the controllers take the ensemble for one that the user runs, at these addresses. */
+  public void setOutsideServers(List<String> addresses) {
+    outsideServers = addresses;
   }
 
   /** As SIGTERM does. If the worker lives to exit, {@code exited} is then told why it did. */
@@ -301,6 +314,11 @@ public final class Cluster {
     @Override
     public Map<String, Long> disks() {
       return ensemble.disks();
+    }
+
+    @Override
+    public List<String> outsideServers() {
+      return outsideServers;
     }
 
     @Override

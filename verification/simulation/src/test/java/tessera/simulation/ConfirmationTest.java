@@ -142,6 +142,28 @@ class ConfirmationTest extends CountingCluster {
   }
 
   @Test
+  void upgradeGivesTheClustersStoreToAJobAndATableThatHaveNone() {
+    serveWithInput(ServingCluster::onGraph);
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")));
+    await(() -> job.state().stopped());
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    OldStore.setFormat(cluster, 9);
+    cluster.setDefaultStore(STORE);
+    cluster.machines().forEach(cluster::start);
+
+    ask(adding(7, "later"));
+    assertThat(world.shared().filesUnder(STORE + "/job-1.job")).isNotEmpty();
+    world.eventQueue().runFor(20 * SECOND);
+    replaceAll(true);
+
+    assertThat(get("job")).isEqualTo(107);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(((Reply.Tables) ask(new Request.ListVersions("table"))).tables().getFirst().copies())
+        .isEqualTo(3);
+  }
+
+  @Test
   void withoutAStoreAnUpdateWaitsForTheRepairOfWhatItBuildsOn() {
     serveWithInput(ServingCluster::onGraph);
     world.eventQueue().runFor(20 * SECOND);

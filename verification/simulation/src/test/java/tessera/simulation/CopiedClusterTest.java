@@ -5,11 +5,13 @@ import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Controller;
 import tessera.api.TableRequest;
 import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
 import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.world.Machine;
@@ -66,6 +68,68 @@ class CopiedClusterTest extends ServingCluster {
     inherited.forEach(world.shared()::lose);
 
     startWithoutWorkersDisks(copy);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void clusterOnACopyOfAnOutsideEnsembleDeletesNothingOfItsOriginal() {
+    moveEnsembleTo("a:2181", "b:2181");
+    serve(false);
+    List<String> files = world.shared().filesUnder(Cluster.CHECKPOINTS);
+    moveEnsembleTo("c:2181");
+    cancel();
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isNotEmpty().isEqualTo(files);
+  }
+
+  @Test
+  void upgradeOnAnOutsideEnsembleMayBeOfACopy() {
+    serve(false);
+    List<String> files = world.shared().filesUnder(Cluster.CHECKPOINTS);
+    var _ = stop();
+    OldStore.setFormat(cluster, 9);
+    cluster.setOutsideServers(List.of("c:2181"));
+    cluster.machines().forEach(cluster::start);
+    cancel();
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isNotEmpty().isEqualTo(files);
+  }
+
+  @Test
+  void outsideEnsembleWhoseServersAreReplacedInTurnIsNoCopy() {
+    moveEnsembleTo("a:2181", "b:2181");
+    serve(false);
+    moveEnsembleTo("b:2181", "c:2181");
+    moveEnsembleTo("c:2181", "d:2181");
+    cancel();
+    assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isEmpty();
+  }
+
+  private void moveEnsembleTo(String... servers) {
+    cluster.setOutsideServers(List.of(servers));
+    restart();
+    ask(new Request.ListJobs());
+  }
+
+  @Test
+  void copyThatCancelsAJobLeavesTheOriginalsClaimOnItsOutput() {
+    serve(
+        (tables, _) -> {
+          serveCounts(tables);
+          var _ = tables.output();
+          return Controller::serveForever;
+        },
+        List.of("--output", "out"));
+    Runnable original = stop();
+    cluster.ensemble().copyDisks();
+    cluster.controllers().forEach(cluster::start);
+    cluster.workers().forEach(worker -> ask(new Request.Drain(cluster.nameOf(worker))));
+    cancel();
+    assertThat(watch("job").state()).isEqualTo(JobState.CANCELLED);
+
+    cluster.controllers().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    original.run();
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(20 * SECOND);
     assertThat(get("job")).isEqualTo(100);
   }
 

@@ -21,6 +21,11 @@ public interface QuorumParticipant {
     return Map.of();
   }
 
+  /** The addresses of the ensemble's servers, if it is the user's. */
+  default List<String> outsideServers() {
+    return List.of();
+  }
+
   /** Whether this member's files were copied after a release without such ids last used them. */
   default boolean wasCopiedBeforeUpgrade() {
     return false;

@@ -10,11 +10,13 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.metadata.Fork;
 import tessera.core.metadata.KnownDisks;
 import tessera.core.metadata.RollbackMarks;
 import tessera.core.metadata.Term;
 import tessera.core.spi.MetadataStore;
 import tessera.core.task.Ticks;
+import tessera.core.upgrade.MissingStoreCopies;
 import tessera.core.upgrade.UnnamedDisks;
 import tessera.core.upgrade.WitnessRecords;
 import tessera.protocol.Member;
@@ -164,8 +166,16 @@ final class Takeover {
           .put(KnownDisks.KEY, KnownDisks.class, known)
           .then(() -> recorder = new DiskRecorder(term, known));
     }
-    term.joinFork(voting, node.quorumParticipant.wasCopiedBeforeUpgrade(), first);
-    term.write(first, () -> lead(term));
+    QuorumParticipant member = node.quorumParticipant;
+    term.joinFork(
+        new Fork.Signs(voting, member.outsideServers(), member.wasCopiedBeforeUpgrade()), first);
+    term.write(
+        first,
+        () -> {
+          MissingStoreCopies.add(
+              term, node.environment.scheduler(), node.settings.defaultStore().get());
+          lead(term);
+        });
   }
 
   private void lead(Term term) {

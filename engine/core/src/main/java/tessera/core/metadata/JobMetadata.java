@@ -45,7 +45,7 @@ public final class JobMetadata {
    */
   public record Submitted(
       JobSpec spec, String output, long staging, boolean serves, JobLoader.Needs needs) {
-    Submitted mapSpec(UnaryOperator<JobSpec> function) {
+    public Submitted mapSpec(UnaryOperator<JobSpec> function) {
       return new Submitted(function.apply(spec), output, staging, serves, needs);
     }
   }
@@ -248,6 +248,14 @@ public final class JobMetadata {
         .map(key -> Long.parseLong(key.substring(SUBMITTED.length())))
         .sorted()
         .map(id -> new JobMetadata(term, scheduler, id))
+        .toList();
+  }
+
+  /** The claims of those jobs on their outputs. */
+  static List<Long> inheritedClaims(Term term) {
+    return term.inheritedUnder(SUBMITTED, Submitted.class).values().stream()
+        .filter(job -> !job.output.isEmpty())
+        .map(Submitted::staging)
         .toList();
   }
 

@@ -38,7 +38,7 @@ public final class Term {
   private static final String UNCONVERTED = "unconverted";
 
   private static final Set<String> OWN_KEYS =
-      Set.of(HEAD, BLANK, UNCONVERTED, Lineage.KEY, KnownDisks.KEY);
+      Set.of(HEAD, BLANK, UNCONVERTED, Lineage.KEY, KnownDisks.KEY, Fork.SERVERS);
 
   /** Every release must be able to read this, so it never changes. */
   public record Head(int format, long revision) {}
@@ -70,7 +70,7 @@ public final class Term {
   private long blankUntil;
 
   private boolean over;
-  private int fork;
+  private Fork fork = Fork.NONE;
 
   /**
    * Begins a term.
@@ -177,12 +177,17 @@ public final class Term {
   }
 
   /** Settles which {@link Fork} this term belongs to, with its first write. */
-  public void joinFork(Map<String, Long> voting, boolean copiedBeforeUpgrade, Changes first) {
-    fork = Fork.of(this, voting, copiedBeforeUpgrade, first);
+  public void joinFork(Fork.Signs signs, Changes first) {
+    fork = Fork.of(this, signs, first);
   }
 
   public int fork() {
-    return fork;
+    return fork.id();
+  }
+
+  /** Whether the cluster that this one is a copy of may still be using a claim on an output. */
+  public boolean sharesClaim(long claim) {
+    return fork.claims().contains(claim);
   }
 
   public boolean isOver() {

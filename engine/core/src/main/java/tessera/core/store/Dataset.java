@@ -133,9 +133,14 @@ public final class Dataset {
    */
   public void copyTo(String directory, Volumes volumes) {
     Volumes above = volumes.only(Volumes.upFrom(directory)::contains);
-    storeCopy.ifPresent(copy -> copy.volumes = above);
+    if (!above.byDirectory().containsKey(StoreLayout.storeOf(directory))) {
+      // They were recorded for other paths, before an upgrade gave the job its store.
+      above = Volumes.NONE;
+    } else if (storeCopy.isPresent()) {
+      storeCopy.get().volumes = above;
+    }
     if (storeCopy.isEmpty() && !dropped) {
-      var empty = new StoreCopy.Recorded(id, directory, Optional.empty(), 0, above, false);
+      var empty = StoreCopy.Recorded.empty(id, directory, above);
       store.copyRecords.write(id, Optional.of(empty), () -> {});
       storeCopy = Optional.of(new StoreCopy(store, this, empty));
     }

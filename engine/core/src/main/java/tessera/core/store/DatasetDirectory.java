@@ -30,7 +30,7 @@ public record DatasetDirectory(FileStore files, String location) {
   }
 
   static String nameOf(JobSpec spec) {
-    return spec.name() + "-" + Long.toHexString(spec.submission());
+    return spec.name() + "-" + Long.toHexString(spec.submission() ^ spec.cluster());
   }
 
   public String locationOf(SavedFileName file) {

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import tessera.core.health.FailureDetector;
@@ -27,7 +26,6 @@ import tessera.protocol.Message;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Status;
-import tessera.protocol.Volumes;
 
 /**
  * All saved files, as one leader knows them: the {@link Dataset} of each job, of each version of a
@@ -53,8 +51,7 @@ public final class Store {
   final Membership membership = new Membership();
 
   StoreCopy.Records copyRecords = (_, _, _) -> {};
-  BiConsumer<String, Volumes> remakeParent = (_, _) -> {};
-  BiConsumer<String, Consumer<Volumes>> findVolumes = (_, _) -> {};
+  Optional<StoreDirectories> directories = Optional.empty();
   Consumer<Member> askForHeartbeat = _ -> {};
 
   /** The last tick at which no worker had given notice. */
@@ -153,8 +150,7 @@ public final class Store {
       StoreDirectories directories,
       Consumer<Member> askForHeartbeat) {
     copyRecords = records;
-    remakeParent = directories::remakeParentOf;
-    findVolumes = directories::findVolumesOf;
+    this.directories = Optional.of(directories);
     this.askForHeartbeat = askForHeartbeat;
     for (StoreCopy.Recorded each : recorded) {
       Dataset dataset = dataset(each.dataset());

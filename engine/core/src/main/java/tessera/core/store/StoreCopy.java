@@ -59,7 +59,12 @@ public final class StoreCopy {
       Optional<Manifest> copy,
       long atNanos,
       @Since(10) Volumes volumes,
-      @Since(10) boolean complete) {}
+      @Since(10) boolean complete) {
+    /** Of a copy that has yet to be made. */
+    public static Recorded empty(long dataset, String directory, Volumes volumes) {
+      return new Recorded(dataset, directory, Optional.empty(), 0, volumes, false);
+    }
+  }
 
   /** Writes or erases a dataset's record, in order with all other writes. */
   @FunctionalInterface
@@ -465,21 +470,27 @@ public final class StoreCopy {
   /** A record of format 9 has no volumes, and needs them once the store has been emptied. */
   void learnVolumes() {
     if (volumes.byDirectory().isEmpty()) {
-      store.findVolumes.accept(
-          directory(),
-          found -> {
-            if (!dataset.isDropped() && !found.byDirectory().isEmpty()) {
-              volumes = found;
-              record(lastCopy(), copiedAtNanos());
-            }
-          });
+      store.directories.ifPresent(each -> each.findVolumesOf(directory(), this::recordVolumes));
+    }
+  }
+
+  private void recordVolumes(Volumes found) {
+    if (!dataset.isDropped() && !found.byDirectory().isEmpty()) {
+      volumes = found;
+      record(lastCopy(), copiedAtNanos());
     }
   }
 
   /** The store may have been emptied. A job that is ending removes that directory itself. */
   void remakeParent() {
-    if (dataset.toCopy().isPresent()) {
-      store.remakeParent.accept(directory(), volumes);
+    if (dataset.toCopy().isEmpty()) {
+      return;
+    }
+    if (volumes.byDirectory().isEmpty() && lastCopy().isEmpty()) {
+      // An upgrade gave it the store, so no admission has made the directories.
+      store.directories.ifPresent(each -> each.makeFirstParentOf(directory()));
+    } else {
+      store.directories.ifPresent(each -> each.remakeParentOf(directory(), volumes));
     }
   }
 

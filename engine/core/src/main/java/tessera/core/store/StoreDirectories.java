@@ -49,6 +49,24 @@ public final class StoreDirectories {
         () -> underWay.remove(parent));
   }
 
+  /**
+   * Makes the parent of a copy of whose store nothing is known. Its volumes are recorded only once
+   * a worker has seen it too, so a leader that lacks the mount binds no later one.
+   */
+  void makeFirstParentOf(String directory) {
+    String parent = StoreLayout.parentOf(directory);
+    if (directory.startsWith("/") && underWay.add(parent)) {
+      makeParentOf(
+          directory,
+          Volumes.NONE,
+          _ -> underWay.remove(parent),
+          problem -> {
+            LOG.warn("cannot make {}: {}", parent, problem);
+            underWay.remove(parent);
+          });
+    }
+  }
+
   /** Tells what is on the way to a copy's store, if this machine sees the copy's directory. */
   void findVolumesOf(String directory, Consumer<Volumes> found) {
     if (!directory.startsWith("/") || !underWay.add(directory)) {

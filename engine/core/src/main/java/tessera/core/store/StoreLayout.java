@@ -10,13 +10,14 @@ import tessera.protocol.JobSpec;
  * One job's places in its {@code --store}. Jobs and clusters may share a store.
  *
  * <pre>
- * NAME-SUBMISSION.job/checkpoint/   the {@link StoreCopy} of its checkpoint
- * NAME-SUBMISSION.job/results/      results of its load's tasks
- * kept/NAME-SUBMISSION-DATASET/     that of something that outlives it, such as a table
+ * NAME-ID.job/checkpoint/   the {@link StoreCopy} of its checkpoint
+ * NAME-ID.job/results/      results of its load's tasks
+ * kept/NAME-ID-DATASET/     that of something that outlives it, such as a table
  * </pre>
  *
- * <p>Only the leader's machine makes the upper directories. So a worker that lacks the mount finds
- * none, and writes nothing under the mount point.
+ * <p>The id is made of the submission and the cluster. Only the leader's machine makes the upper
+ * directories. So a worker that lacks the mount finds none, and writes nothing under the mount
+ * point.
  */
 public record StoreLayout(String store, String job) {
   private static final String JOB_SUFFIX = ".job";

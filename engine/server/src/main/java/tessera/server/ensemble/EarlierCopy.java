@@ -43,6 +43,7 @@ final class EarlierCopy {
 
   private static boolean wasCopied(Path files, Path stamp) throws IOException {
     File[] logs = FileTxnLog.getLogFiles(files.toFile().listFiles(), Long.MAX_VALUE);
+    long firstMillis = Long.MAX_VALUE;
     long lastMillis = Long.MAX_VALUE;
     if (logs.length == 0) {
       return false;
@@ -53,11 +54,16 @@ final class EarlierCopy {
             files.toFile(), Util.getZxidFromName(newest.getName(), FileTxnLog.LOG_FILE_PREFIX))) {
       for (boolean more = log.getHeader() != null; more; more = log.next()) {
         lastMillis = log.getHeader().getTime();
+        firstMillis = Math.min(firstMillis, lastMillis);
       }
     }
     // A second pass of rsync leaves the stamp as it is.
     FileTime logChanged = changeTimeOf(newest.toPath());
-    return changeTimeOf(stamp).toMillis() > lastMillis
+    // A running cluster may log more between the copying of its stamp and that of its log. A member
+    // that has caught up also has transactions from before its stamp, but went on writing its log.
+    FileTime logMade = (FileTime) Files.getAttribute(newest.toPath(), "creationTime");
+    boolean writtenAtOnce = logChanged.toMillis() - logMade.toMillis() <= SLACK_MILLIS;
+    return changeTimeOf(stamp).toMillis() > (writtenAtOnce ? firstMillis : lastMillis)
         || !logChanged.equals(Files.getLastModifiedTime(newest.toPath()))
         || logChanged.toMillis() - SLACK_MILLIS > lastMillis;
   }

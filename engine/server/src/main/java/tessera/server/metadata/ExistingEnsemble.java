@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -17,6 +18,7 @@ import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ConnectStringParser;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.common.ClientX509Util;
 import org.apache.zookeeper.common.X509Exception;
@@ -127,6 +129,15 @@ public final class ExistingEnsemble implements Ensemble {
   @Override
   public String root() {
     return "/tessera-" + cluster.id();
+  }
+
+  @Override
+  public List<String> outsideServers() {
+    var parsed = new ConnectStringParser(cluster.zooKeeper());
+    String chroot = Objects.requireNonNullElse(parsed.getChrootPath(), "");
+    return parsed.getServerAddresses().stream()
+        .map(server -> server.getHostString() + ":" + server.getPort() + chroot)
+        .toList();
   }
 
   @Override

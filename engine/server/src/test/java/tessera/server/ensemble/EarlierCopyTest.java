@@ -11,6 +11,7 @@ import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.txn.CreateSessionTxn;
 import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +19,22 @@ import tessera.core.metadata.KnownDisks;
 
 class EarlierCopyTest {
   @TempDir Path state;
+
+  @Test
+  void copyIsKnownThoughATransactionCameBetweenItsStampAndItsLog() throws IOException {
+    Path stamp = Files.createFile(state.resolve("node.properties"));
+    long stamped = Files.getLastModifiedTime(stamp).toMillis();
+    Path files = Files.createDirectories(new DataDirectory(state).files);
+    try (FileTxnLog log = new FileTxnLog(files.toFile())) {
+      for (int zxid = 1; zxid <= 2; zxid++) {
+        long millis = stamped + (zxid == 1 ? -60_000 : 5000);
+        var header = new TxnHeader(1, zxid, zxid, millis, ZooDefs.OpCode.createSession);
+        log.append(new Request(1, zxid, header.getType(), header, new CreateSessionTxn(1), zxid));
+      }
+      log.commit();
+    }
+    assertThat(EarlierCopy.isIn(state)).isTrue();
+  }
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})

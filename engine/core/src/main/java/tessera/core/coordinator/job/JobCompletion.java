@@ -165,6 +165,9 @@ final class JobCompletion {
       // First, or a deposed leader could put _SUCCESS beside an incomplete set of parts.
       metadata.publication.get().map(output()::stagedSuccessFile).ifPresent(directories::add);
     }
+    // The original of a copied cluster may go on with the job. A later commit revokes the claim.
+    boolean leavesClaim =
+        metadata.publication.get().isEmpty() && metadata.term.sharesClaim(metadata.job().staging());
     boolean resumable = state == JobState.FAILED;
     if (!resumable) {
       metadata.strip(changes);
@@ -172,7 +175,7 @@ final class JobCompletion {
       // Its input may be repaired before it is resumed.
       metadata.listing.erase(changes);
     }
-    if (!needsStaging() && !metadata.job().output().isEmpty()) {
+    if (!needsStaging() && !metadata.job().output().isEmpty() && !leavesClaim) {
       directories.add(output().staging());
     }
     if (!resumable) {
