@@ -30,7 +30,7 @@ public sealed interface Message {
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
    * @param disk the id of its state directory
-   * @param leaving whether it has been given notice, and will soon exit
+   * @param graceMillis present once it has been given notice: it exits so long after that at most
    * @param leaderlessMillis for the latest terms, from the last word of the leader before to the
    *     first of theirs
    */
@@ -46,7 +46,7 @@ public sealed interface Message {
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports,
       String diskProblem,
-      boolean leaving,
+      Optional<Long> graceMillis,
       Map<Long, Long> leaderlessMillis)
       implements Message {}
 

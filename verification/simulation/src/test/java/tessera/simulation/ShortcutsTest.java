@@ -1,7 +1,6 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -15,7 +14,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,16 +85,31 @@ class ShortcutsTest {
     assertThat(bytesByHop[Grid.SHORTCUT] > 0 || round == 1).isTrue();
   }
 
-  /** Passes only while its bug shows. */
-  @Test
-  @Tag("known-bug")
-  void saturatedNetworkOfEqualLinksGetsNobodyNamedSlow() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void saturatedNetworkOfEqualLinksGetsNobodyNamedSlow(int seed) {
     List<Event> events = new ArrayList<>();
-    run(1, stage -> stage.submission().onEvent(events::add));
+    run(seed, stage -> stage.submission().onEvent(events::add));
 
-    assertThrows(
-        AssertionError.class,
-        () -> assertThat(events).noneMatch(event -> event.kind().equals("slow_machine")));
+    assertThat(events).filteredOn(event -> event.kind().equals("slow_machine")).isEmpty();
+  }
+
+  @Test
+  void narrowLinkOnASaturatedNetworkIsStillNamed() {
+    List<Event> events = new ArrayList<>();
+    run(
+        1,
+        stage -> {
+          stage.submission().onEvent(events::add);
+          stage
+              .submission()
+              .onRound(4, () -> stage.cluster().workers().get(7).setBandwidth(20_000));
+        });
+
+    assertThat(events)
+        .filteredOn(event -> event.kind().equals("slow_machine"))
+        .extracting(event -> event.get("worker").orElseThrow())
+        .containsOnly("worker-7");
   }
 
   @Test
@@ -180,8 +193,6 @@ class ShortcutsTest {
     return ending.events().stream()
         .filter(event -> event.kind().equals("fault"))
         .map(event -> event.get("cause").orElseThrow().toString())
-        // Saturated links get workers left out as slow, with or without shortcuts.
-        .filter(cause -> !(isSaturated && cause.endsWith(" slow")))
         .toList();
   }
 

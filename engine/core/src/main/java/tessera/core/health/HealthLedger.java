@@ -73,6 +73,13 @@ public final class HealthLedger {
   /** The least work in those averages, so that a few stray small writes do not set them. */
   private static final double LEAST_DISK_MIB = 8;
 
+  /**
+   * On a saturated network each link queues for a part of every round, and some are still busy when
+   * most are idle. So the median is of each machine's worst recent round trip, which fades by this
+   * factor with each sample.
+   */
+  private static final double LINK_PEAK_DECAY = 0.95;
+
   private static final class Machine {
     final Member worker;
     final Backoff suspension = new Backoff();
@@ -84,6 +91,7 @@ public final class HealthLedger {
     boolean drained;
     boolean released;
     boolean hasNotice;
+    Optional<Long> graceMillis = Optional.empty();
     boolean diskFails;
     boolean inEpoch;
     Sample sample = Sample.NONE;
@@ -115,10 +123,12 @@ public final class HealthLedger {
     void take(Sample latest, long now) {
       sample = latest;
       sampleTick = now;
-      for (Resource resource : Resource.values()) {
-        if (latest.busy(resource) >= Sample.MIN_BUSY) {
-          usualCost[resource.ordinal()] = latest.cost(resource);
-        }
+      if (latest.busy(Resource.PROCESSOR) >= Sample.MIN_BUSY) {
+        usualCost[Resource.PROCESSOR.ordinal()] = latest.cost(Resource.PROCESSOR);
+      }
+      if (latest.busy(Resource.LINK) >= Sample.MIN_BUSY) {
+        int link = Resource.LINK.ordinal();
+        usualCost[link] = Math.max(latest.cost(Resource.LINK), LINK_PEAK_DECAY * usualCost[link]);
       }
       recentDiskSeconds = DISK_AVERAGE_DECAY * recentDiskSeconds + latest.diskSeconds();
       recentDiskMib = DISK_AVERAGE_DECAY * recentDiskMib + latest.diskMib();
@@ -212,6 +222,13 @@ public final class HealthLedger {
         failureDetector.workers().stream().filter(each -> each.name().equals(name)).findFirst();
     worker.ifPresent(found -> machine(found).hasNotice = true);
     return worker;
+  }
+
+  /** How long a worker stays at most after its notice, if it has said so itself. */
+  public Optional<Long> graceTicksOf(Member worker) {
+    return find(worker)
+        .flatMap(machine -> machine.graceMillis)
+        .map(millis -> millis / Ticks.LENGTH.toMillis());
   }
 
   /** The live workers that have given notice. */
@@ -336,7 +353,8 @@ public final class HealthLedger {
   private void take(Message.Heartbeat heartbeat) {
     Machine machine = machine(heartbeat.worker());
     Optional<Sample> sample = Sample.of(heartbeat);
-    machine.hasNotice |= heartbeat.leaving();
+    machine.graceMillis = heartbeat.graceMillis();
+    machine.hasNotice |= machine.graceMillis.isPresent();
     machine.diskFails = !heartbeat.diskProblem().isEmpty();
     machine.inEpoch = sample.isPresent();
     if (machine.inEpoch

@@ -1,6 +1,7 @@
 package tessera.core.worker;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message;
@@ -22,21 +23,22 @@ final class Notice {
   private static final int LEADERLESS_TICKS = 8 * Ticks.PER_SECOND;
 
   private Consumer<Departure> exit = _ -> {};
-  private boolean given;
+  private Optional<Long> graceMillis = Optional.empty();
   private HandOver handOver = HandOver.PENDING;
   private int ticksWithoutLeader = LEADERLESS_TICKS;
 
   /** {@code exit} is told once why the process should end now. */
   void give(Scheduler scheduler, Duration grace, Consumer<Departure> exit) {
-    if (!given) {
-      given = true;
+    if (graceMillis.isEmpty()) {
+      graceMillis = Optional.of(grace.toMillis());
       this.exit = exit;
       scheduler.schedule(grace, () -> leave("its grace has ended"));
     }
   }
 
-  boolean isGiven() {
-    return given;
+  /** Empty until notice is given. */
+  Optional<Long> graceMillis() {
+    return graceMillis;
   }
 
   void follow(Message.Directive directive) {

@@ -114,7 +114,7 @@ public final class WorkerNode {
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
             store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem(),
-            notice.isGiven(),
+            notice.graceMillis(),
             heartbeats.leaderlessMillis()));
   }
 

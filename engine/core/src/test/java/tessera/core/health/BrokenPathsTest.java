@@ -81,7 +81,7 @@ class BrokenPathsTest {
             List.of(progress),
             List.of(),
             "",
-            false,
+            Optional.empty(),
             Map.of()));
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.protocol.Identity;
@@ -82,7 +83,7 @@ class FailureDetectorTest {
         List.of(),
         List.of(),
         "",
-        false,
+        Optional.empty(),
         Map.of());
   }
 

@@ -106,7 +106,7 @@ public final class FakeCluster {
             List.of(progress),
             List.of(),
             "",
-            false,
+            Optional.empty(),
             Map.of()));
   }
 }
