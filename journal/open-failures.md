@@ -19,7 +19,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - Holders outside a serving job look for their files only every 5 s. A backup's `_MANIFEST` need not get three copies on HDFS.
 - After `chown -R` a cluster takes itself for a copy, and leaves files behind.
 - The dashboard was once seen to say that a starting worker has no part in its job.
-- A move may prepare for 10 s before it saves, so a worker that is killed sooner after its notice costs rounds.
 - `removed_by_where` leaves out the links of files that were skipped.
 - A header of `--redirects` with unusual words is read in order, and `GMT` beside `BST` is refused in `--latest-by`.
 
@@ -36,7 +35,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
 - With 15 tables of 32,768 partitions, a checkpoint takes 11 to 19 s on a busy machine, against 8 to 9 at 11a52d1d. Each report of progress adds up the bytes of all partitions.
 - With an untrained package on an overloaded machine, `job-that-fits-fails-for-a-neighbours-garbage` timed out. It then held once with a trained one. The cause was not found.
-- With one of three workers cut off from the other two, nothing was saved for 35 s, where the manual implies about 23. That was one run on a busy machine.
 - A restore whose leader lacked the mount ran for 40 s despite `--timeout 15`. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - A package without start-up caches failed an import of URLs at `--memory 300m`, and stalled a job with a fault at 160m. With the caches, executors peak at 320 MiB, against 294 in 05501d78. The cause is unknown.
 - A mount that goes just after the driver's check may still fail a job.

@@ -60,7 +60,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 50 | Recoveries take minutes on overloaded machines | Open: the scenario `nights_under_load` on three cores, which was not run again |
 | 51 | Two runs missed `progress` | No time |
 | 52 | A serving job saved nothing for 56 s | No time |
-| 53 | 35 s without a save after a cut | No time |
+| 53 | 35 s without a save after a cut | Fixed: [entry](../bugs/job-fate/cut-off-worker-stops-saving-for-35-seconds.md), `ServingAfterCutsTest` |
 | 54 | Publishing on three workers waits for a full disk | Open: `publishing-waits-for-a-left-out-full-disk`. It now fails after 150 s; [no fix keeps both promises](../bugs/copies/publishing-waits-for-a-left-out-full-disk.md) |
 | 55 | A job whose own disks all fail saves nothing | Fixed, in the simulator: [entry](../bugs/copies/members-disks-all-fail.md), `CopiesTest.jobWhoseMembersDisksAreAllFullSavesOnOtherWorkers` |
 | 56 | A majority of five is up, and none leads | Open after a loss of power: `power-loss-with-one-controller-gone-stops-the-cluster`, for which [no safe rule exists](../decisions/constraints-of-five.md). Fixed for a restart: [entry](../bugs/controller-disks/restart-with-two-of-five-down-stops-the-cluster.md), `EmbeddedEnsembleIT` |
@@ -87,14 +87,14 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 77 | A very slow worker delays each job | Open, but the wait of 20 s is fixed: [entry](../bugs/job-fate/slow-worker-delays-each-short-job.md), `JobFateTest.slowWorkerThatOneJobLeftOutDoesNotDelayTheNext` |
 | 78 | A serving job keeps a full share on a slow worker | Open: `RecordedSamplesTest.stoppedWorkerIsNamedOnTwoCores`. No fix was tried |
 | 79 | A slow leader is not noticed | Open: `JobFateTest.leaderWithASlowLinkIsReplaced`. No fix was tried |
-| 80 | Notices lead to recoveries | Open, with no test: five of ten did so again, when workers were killed 5 s into a grace of 25. A move may prepare for 10 s before it saves |
-| 81 | A saturated network gets healthy workers left out | Open: [entry](../bugs/job-fate/saturated-network-names-healthy-workers.md), `ShortcutsTest.saturatedNetworkOfEqualLinksGetsNobodyNamedSlow` |
+| 80 | Notices lead to recoveries | Fixed: [entry](../bugs/job-fate/notice-ends-before-the-move.md), `ChurnTest` |
+| 81 | A saturated network gets healthy workers left out | Fixed: [entry](../bugs/job-fate/saturated-network-names-healthy-workers.md), `ShortcutsTest.saturatedNetworkOfEqualLinksGetsNobodyNamedSlow` |
 | 82 | Leases are not shared fairly; a stall cancels a slow crawler's call | No bug, by reading: both cost only time. The call is cancelled only if its leases could not be extended, since two crawlers could otherwise get a URL. Neither was changed |
 | 83 | Never run on 600 to 1,000 machines | Open, with no test: it needs machines that this round did not have |
 | 84 | Space leaks in shared storage | No time |
 | 85 | The page on releases promised that commands only grow | Fixed, by reading: it now points to the upgrade steps, and says to upgrade the cluster before the Python package |
 | 86 | Two looser assertions in `JobProcessesTest` | Fixed: both are exact again, and pass |
-| 87 | Repeated deaths in a load read input again | Open: `NumberingTest.thirdDeathInALoadFindsCopies` |
+| 87 | Repeated deaths in a load read input again | Fixed once partitions are being built: [entry](../bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md), `ChurnTest.thirdDeathInALoadFindsCopiesAndSoDoAllLaterOnes` |
 | 88 | `moves`, `LocalFilesTest` and `circle-of-loans-fails-a-lender` were weaker | Fixed: `LocalFilesTest` passes, and the other two are strict by reading |
 | 89 | k-means' cost was not asserted, and a slow Python request was no longer tested | Fixed: `ArithmeticTest.theCostOfEachRoundIsTheExactSumOfTheDistances`. The second hid [a bug](../bugs/clients/slow-python-request-never-gets-through.md) |
 | 90 | The test of decommissioning was deleted | Fixed: `YarnIT.workerIsGivenBackWhenItsMachineIsToBeDecommissioned` is back. Its command had lacked the ResourceManager's address. Its worker is idle |

@@ -20,6 +20,7 @@ public final class Machine {
   private int slowness = 1;
   long lagNanos;
   private final Map<Machine, Long> pathDelayNanos = new HashMap<>();
+  private final Map<String, Long> taskDelayNanos = new HashMap<>();
   long handshakeNanos;
   private long nanosAByte;
   private long linkFreeAt;
@@ -116,6 +117,15 @@ public final class Machine {
   /** Makes computing take this many times as long. */
   public void setSlowness(int slowness) {
     this.slowness = slowness;
+  }
+
+  /** Makes each task of this name take so much longer, and no other. */
+  public void delayTasks(String task, long nanos) {
+    taskDelayNanos.put(task, nanos);
+  }
+
+  long delayNanosOf(String task) {
+    return taskDelayNanos.getOrDefault(task, 0L);
   }
 
   long slowed(long nanos) {

@@ -33,6 +33,11 @@ final class SimulatedTask implements Scheduler.Task {
 
   private void run(Runnable body) {
     try {
+      if (machine().delayNanosOf(name) > 0 && !interrupted) {
+        blocked = true;
+        sleep(machine().delayNanosOf(name));
+        blocked = false;
+      }
       body.run();
     } catch (Throwable thrown) {
       escaped = thrown;

@@ -234,7 +234,7 @@ class StoredLoadTest {
         .requireDone();
   }
 
-  private static Map<String, byte[]> files(boolean text) {
+  static Map<String, byte[]> files(boolean text) {
     SeededRandom random = new SeededRandom(1);
     Map<String, byte[]> files = new TreeMap<>();
     for (int file = 0; file < 24; file++) {
@@ -259,7 +259,7 @@ class StoredLoadTest {
     IntStream.range(0, count).forEach(_ -> cluster.addWorker());
   }
 
-  private static List<String> linesOf(SingleJobRun.Ending ending) {
+  static List<String> linesOf(SingleJobRun.Ending ending) {
     return ending.files().entrySet().stream()
         .filter(file -> file.getKey().startsWith("part-"))
         .flatMap(file -> new String(file.getValue(), UTF_8).lines())

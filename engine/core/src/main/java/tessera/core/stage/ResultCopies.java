@@ -7,8 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -33,16 +35,30 @@ public final class ResultCopies {
   /**
    * A result that a worker holds.
    *
-   * @param lasting whether the worker made it, for a stage that {@link StageRunner#outlastsLoad}
+   * @param lasting whether its stage {@link StageRunner#outlastsLoad}, and the worker made it or
+   *     has outlived the executor that it copied it from. Only those need a spare, or copies would
+   *     multiply
    */
   public record Offer(long stage, int task, long bytes, boolean lasting) {}
+
+  private record Key(long stage, int task) {}
 
   private final StageRunner runner;
   private final Results results;
 
+  /** The executor from which each lasting result was copied. */
+  private final Map<Key, String> sources = new ConcurrentHashMap<>();
+
+  private volatile Set<String> executors = Set.of();
+
   public ResultCopies(StageRunner runner) {
     this.runner = runner;
     results = runner.results;
+  }
+
+  /** Comes before the offers for that move. */
+  public void begin(Handover handover) {
+    executors = Set.copyOf(handover.executors());
   }
 
   public List<Offer> offers() {
@@ -51,7 +67,11 @@ public final class ResultCopies {
       for (Holding held : results.holdings(Stages.NOBODY)) {
         List<Block> blocks = results.get(held.stage(), held.task()).blocks();
         long bytes = blocks.stream().mapToLong(block -> block.bytes().length()).sum();
-        boolean lasting = held.nanos() > 0 && runner.lastingStages.contains(held.stage());
+        String source = sources.get(new Key(held.stage(), held.task()));
+        boolean lasting =
+            held.nanos() > 0
+                ? runner.lastingStages.contains(held.stage())
+                : source != null && !executors.contains(source);
         offers.add(new Offer(held.stage(), held.task(), bytes, lasting));
       }
     }
@@ -94,6 +114,12 @@ public final class ResultCopies {
     Predicate<Offer> lacking = each -> results.find(each.stage, each.task).isEmpty();
     var machine = handover.placement().machines().get(handover.worker());
     Transfer transfer = new Transfer(thread, handover.worker(), machine);
+    wanted.stream()
+        .filter(Offer::lasting)
+        .forEach(
+            each ->
+                sources.putIfAbsent(
+                    new Key(each.stage, each.task), handover.executors().get(giver)));
     wanted.stream()
         .filter(lacking)
         .collect(Collectors.groupingBy(Offer::stage, TreeMap::new, Collectors.toList()))

@@ -13,12 +13,18 @@ import tessera.protocol.Placement;
  * A move that is about to be made, as one member of the present epoch sees it. It may yet be called
  * off, or come out otherwise.
  *
+ * @param executors for each member, a name for its executor that is the same in every epoch
  * @param nextOwners for each partition, a member of this epoch, or -1 for one that is yet to join
  * @param leaving the members that will be gone afterwards
  * @param loaded whether this epoch has finished loading
  */
 public record Handover(
-    Placement placement, int worker, int[] nextOwners, int[] leaving, boolean loaded) {
+    Placement placement,
+    List<String> executors,
+    int worker,
+    int[] nextOwners,
+    int[] leaving,
+    boolean loaded) {
   /**
    * What waiting for a giver's answer throws if that is empty: it no longer has what it offered.
    */

@@ -212,7 +212,10 @@ public final class SavedFileReader {
     CompletableFuture<Boolean> answersLeader = probe(relayed, range);
     Optional<List<Payload>> chunks = fetchUnlessSilent(direct, range);
     if (chunks.isEmpty() && scope.await(answersLeader)) {
-      through.onlyWayTo.add(holder);
+      // The other holders were silent too, and the next file may begin with one of them.
+      unanswered.stream()
+          .filter(each -> each.onward.isEmpty())
+          .forEach(each -> through.onlyWayTo.add(each.first));
       return fetchUnlessSilent(relayed, range);
     }
     return chunks;

@@ -52,6 +52,7 @@ final class Adoption {
    */
   void fetch(Handover handover, BiPredicate<Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
+    copies.begin(handover);
     readyMoves.add(moveOf(handover));
     int[] givers = handover.givers();
     threads.forEach(

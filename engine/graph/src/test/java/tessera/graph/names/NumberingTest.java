@@ -30,7 +30,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -169,26 +168,6 @@ class NumberingTest {
       assertThat(lost).isPositive();
       assertThat(edgesReadIn(Optional.of(loaded))).as("death %d", death).isEqualTo(lost);
     }
-  }
-
-  /**
-   * It should read nothing. But second copies are made only among the rounds, and not in a load.
-   */
-  @Test
-  @Tag("known-bug")
-  void thirdDeathInALoadFindsCopies() throws IOException {
-    addCrawl(6000);
-    write("edges", edges, 30);
-    addWorkers(6);
-    Loaded loaded = epoch(Optional.empty());
-    for (int death = 1; death <= 2; death++) {
-      workers.removeFirst();
-      epoch(Optional.of(loaded));
-    }
-
-    workers.removeFirst();
-
-    assertThat(edgesReadIn(Optional.of(loaded))).isPositive();
   }
 
   @Test

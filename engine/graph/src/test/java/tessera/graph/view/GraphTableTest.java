@@ -630,7 +630,10 @@ class GraphTableTest {
           }
         };
     Placement ownedByOther = new FakeSteps(workers(2), new int[] {1, 1, 1, 1}, random).placement();
-    spare.prepare(new Handover(ownedByOther, 0, new int[4], new int[] {0, 1}, false), disturbed);
+    spare.prepare(
+        new Handover(
+            ownedByOther, List.of("spare", "other"), 0, new int[4], new int[] {0, 1}, false),
+        disturbed);
 
     assertThat(GraphTable.stagesOf(steps).isResumed()).as("any result is left").isFalse();
     assertThat(spare.runner().heapBytes() + spare.runner().diskBytes()).isZero();

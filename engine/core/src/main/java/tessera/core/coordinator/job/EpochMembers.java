@@ -109,7 +109,11 @@ final class EpochMembers {
    * @param moving whether the last epoch ended by choice
    */
   boolean tryChoose(List<Member> candidates, boolean moving) {
-    List<Member> usable = moving || tight ? candidates : executors.withoutBusyNewcomers(candidates);
+    // A serving job's clients are waiting, and under frequent losses some worker is always
+    // starting.
+    boolean hurried = metadata.job().serves() || experience.areLossesFrequent();
+    List<Member> usable =
+        moving || tight ? candidates : executors.withoutBusyNewcomers(candidates, hurried);
     Optional<List<Member>> ready =
         executors
             .acquire(usable, health.choose(usable, least()))
@@ -150,7 +154,22 @@ final class EpochMembers {
         before,
         members,
         even || !experience.haveOwnersBegun(),
-        worker -> computeTimes.getOrDefault(worker, 1.0));
+        worker -> computeTimes.getOrDefault(worker, 1.0),
+        maxShareAmong(members));
+  }
+
+  /**
+   * Under frequent losses all but the youngest workers soon reach the usual limit. Those few would
+   * then have to lay out a whole share between two deaths. Uneven rounds cost less than that.
+   */
+  private double maxShareAmong(List<Member> members) {
+    if (!keptSpares) {
+      return Assignment.MAX_SHARE;
+    }
+    double leastRoom = members.stream().mapToDouble(this::tableRoom).min().orElseThrow();
+    double shareBytes = (double) Math.max(1, health.peakTableBytes()) / members.size();
+    return Math.clamp(
+        Balancer.MAX_ROOM * leastRoom / shareBytes, Assignment.MAX_SHARE, Balancer.MAX_SHARES);
   }
 
   /**

@@ -249,19 +249,20 @@ final class ExecutorAllocation {
   /**
    * The workers that a recovery can use. One that has restarted starts every job's executor at
    * once, and all would wait while those compete for its cores. It joins later, by a move.
+   *
+   * @param hurried whether the job does not wait for a JVM to start either
    */
-  List<Member> withoutBusyNewcomers(List<Member> eligible) {
+  List<Member> withoutBusyNewcomers(List<Member> eligible, boolean hurried) {
     Set<Member> before =
         Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
     List<Member> rest =
-        eligible.stream().filter(each -> before.contains(each) || !isBusy(each)).toList();
+        eligible.stream().filter(each -> before.contains(each) || !isBusy(each, hurried)).toList();
     return health.canMakeDoWith(rest, eligible) ? rest : eligible;
   }
 
-  /** A serving job's clients are waiting, so it does not wait for a JVM to start either. */
-  private boolean isBusy(Member worker) {
+  private boolean isBusy(Member worker, boolean hurried) {
     return failureDetector.processes(worker).contended()
-        || (metadata.job().serves() && executorOn(worker).isEmpty());
+        || (hurried && executorOn(worker).isEmpty());
   }
 
   /** Why no epoch waits for the executor on a worker, if none does. */

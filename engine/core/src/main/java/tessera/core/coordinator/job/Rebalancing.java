@@ -48,6 +48,9 @@ final class Rebalancing {
   /** A worker with notice needs the rest of its time for the checkpoint, and for its copies. */
   private static final int LEAVING_PREPARATION_TICKS = 10 * Ticks.PER_SECOND;
 
+  /** The same, as a part of its grace. */
+  private static final double PREPARATION_OF_GRACE = 0.4;
+
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
 
   private record Preparation(String cause, List<Member> leaving, long untilTick) {
@@ -131,9 +134,10 @@ final class Rebalancing {
     keepSpares();
   }
 
+  /** The next death may come before this load or recovery ends, so spares do not wait for that. */
   void ownersHaveBegun() {
     next.experience.ownersHaveBegun();
-    lacksSpares |= loadsAll;
+    lacksSpares |= !restored;
     keepSpares();
   }
 
@@ -225,6 +229,12 @@ final class Rebalancing {
       noMoveBeforeTick = now + 3 * MOVE_PATIENCE_TICKS;
     }
     if (move == null) {
+      if (restored
+          && preparation != null
+          && ledger.withNotice().stream().anyMatch(members::contains)) {
+        // Its machine may be taken away before its grace has ended.
+        checkpoints.requestCheckpoint();
+      }
       keepSpares();
       return Optional.empty();
     }
@@ -407,9 +417,12 @@ final class Rebalancing {
     if (earlier != null && earlier.leaving.equals(leaving)) {
       return;
     }
-    long untilTick =
-        Math.min(
-            now + LEAVING_PREPARATION_TICKS, earlier == null ? Long.MAX_VALUE : earlier.untilTick);
+    long ticks =
+        leaving.stream()
+            .flatMap(each -> ledger.graceTicksOf(each).stream())
+            .mapToLong(grace -> (long) (PREPARATION_OF_GRACE * grace))
+            .reduce(LEAVING_PREPARATION_TICKS, Math::min);
+    long untilTick = Math.min(now + ticks, earlier == null ? Long.MAX_VALUE : earlier.untilTick);
     if (barrier.isPreparing()) {
       preparation = new Preparation(cause, List.of(), untilTick);
       return;
@@ -460,9 +473,13 @@ final class Rebalancing {
         : Optional.empty();
   }
 
+  /**
+   * A worker takes a copy without being a member, so a move would only throw a slow top-up away.
+   */
   private Optional<PendingMove> betterOwners(List<Member> chosen) {
     if (!mayCheckpoint
         || calledOff
+        || checkpoints.state.topUpProblem().isPresent()
         || !Set.copyOf(chosen).containsAll(members)
         || barrier.isPreparing()
         || health.hasOpenSuspicion(members)

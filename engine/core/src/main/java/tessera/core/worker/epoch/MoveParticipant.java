@@ -64,6 +64,9 @@ final class MoveParticipant {
     var handover =
         new Handover(
             context.plan().placement(),
+            context.plan().executors().stream()
+                .map(each -> each.address() + " " + each.id())
+                .toList(),
             context.self(),
             move.nextOwners(),
             move.leaving(),

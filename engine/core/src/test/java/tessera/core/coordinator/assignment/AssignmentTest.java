@@ -15,7 +15,12 @@ class AssignmentTest {
   void aDeathMovesOnlyTheDeadWorkersPartitionsAndTheFastestTakeThem() {
     Owners before = Assignment.first(workers(0, 64), 0);
     Owners after =
-        Assignment.next(before, workers(1, 64), w -> w.incarnation() <= 8 ? 0.6 : 1, alike(before));
+        Assignment.next(
+            before,
+            workers(1, 64),
+            w -> w.incarnation() <= 8 ? 0.6 : 1,
+            alike(before),
+            Assignment.MAX_SHARE);
 
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
@@ -33,7 +38,8 @@ class AssignmentTest {
   @Test
   void recoverySpreadsLostPartitionsAlthoughAReplacementIsIdle() {
     Owners before = Assignment.first(workers(0, 16), 128);
-    Owners after = Assignment.next(before, workers(1, 17), _ -> 1, alike(before));
+    Owners after =
+        Assignment.next(before, workers(1, 17), _ -> 1, alike(before), Assignment.MAX_SHARE);
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(loads(after)).containsOnly(0, 8, 9);
   }
@@ -62,7 +68,7 @@ class AssignmentTest {
                         old.heapBytes()))
             .toList();
 
-    Owners after = Assignment.next(before, restarted, _ -> 1, alike(before));
+    Owners after = Assignment.next(before, restarted, _ -> 1, alike(before), Assignment.MAX_SHARE);
 
     assertThat(after.owners()).isEqualTo(before.owners());
   }
@@ -71,7 +77,12 @@ class AssignmentTest {
   void noWorkerIsGivenMoreThanAnEvenShareHoweverFastItIs() {
     Owners before = Assignment.first(workers(0, 4), 0);
     Owners after =
-        Assignment.next(before, workers(1, 4), w -> w.incarnation() == 1 ? 0.1 : 1, alike(before));
+        Assignment.next(
+            before,
+            workers(1, 4),
+            w -> w.incarnation() == 1 ? 0.1 : 1,
+            alike(before),
+            Assignment.MAX_SHARE);
 
     assertThat(loads(after)).containsExactlyInAnyOrder(11, 11, 10);
   }
@@ -111,7 +122,12 @@ class AssignmentTest {
     Arrays.fill(sizes, 8, 16, 0.25);
 
     Owners after =
-        Assignment.next(before, workers(1, 64), w -> w.incarnation() == 1 ? 0.8 : 1, sizes);
+        Assignment.next(
+            before,
+            workers(1, 64),
+            w -> w.incarnation() == 1 ? 0.8 : 1,
+            sizes,
+            Assignment.MAX_SHARE);
 
     assertThat(loads(after)[0]).isEqualTo(8);
     assertThat(Arrays.stream(loads(after)).max()).hasValue(9);
