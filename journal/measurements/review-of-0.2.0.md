@@ -114,7 +114,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 104 | Small messages of formulas are lost | Fixed: `IterateTest` |
 | 105 | A file that is added later is ignored | No bug: in a run the job read the files that it had listed, and `--attach` then said that the input had changed |
 | 106 | Each JVM may pass the memory limit by 256 MiB | No bug, by reading: a stated allowance for what lies outside the heap |
-| 107 | Some slow machines are not noticed | No time: a stated limit, which needs new measurements |
+| 107 | Some slow machines are not noticed | Open, since each needs a new sensor: `SlowMachinesTest.machineWithATenthOfTheClockSpeedIsNamed`. One slow disk among many, and a slow DataNode, were not tried |
 | 108 | One full disk of three stops reads | Open: [entry](../bugs/copies/reads-wait-for-a-third-disk.md), `CopiesTest.savedValuesAreReadWhileAnUpdateWaitsForTheThirdDisk` |
 | 109 | An outage of 20 s fails a commit | Fixed: [entry](../bugs/output/short-outage-fails-a-commit.md), `CommitOutageTest` |
 | 110 | No checkpoint after a row to publish | Open: `KnownFateBugsTest.jobThatPublishesEarlyStillTakesCheckpoints`. No fix was tried: checkpoints would have to hold the rows. It costs only time |

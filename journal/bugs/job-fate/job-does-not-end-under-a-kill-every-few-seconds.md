@@ -32,7 +32,7 @@ With the fix, the eight workers ended with bit-identical output under a kill eve
 
 | The rule | What it did | Now |
 |---|---|---|
-| Spares were renewed only once a recovery had ended | Most never ended, so 13 of 31 read input again, and replacements got partitions without warming up | Every recovery renews them |
+| Spares were renewed only once a recovery had ended | Most never ended, so at least 12 of 30 read input again, and replacements got partitions without warming up | Every recovery renews them |
 | In a load, only the maker of a bucket of names gave a spare of it | After the maker's death the copy stayed single, and its loss had input read again | A worker that has outlived its source gives one too |
 | No worker took lost partitions beyond 1.25 shares | All but the youngest workers soon had so much, so one or two cold JVMs laid out a whole share | With spares the limit is 2.5, as for balance, if the tables fit |
 | A batch job's recovery waited up to 15 s for a replacement's executor | Some executor is always starting | Under frequent losses it does not wait |

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -230,6 +231,22 @@ public class SlowMachinesTest {
         .filteredOn(event -> event.kind().equals("round") || event.kind().equals("pass"))
         .extracting(event -> event.get("slowest_worker").orElseThrow())
         .containsOnly("worker-10");
+  }
+
+  /** Passes only while its bug shows: the machine gets all the processor time that it asks for. */
+  @Test
+  @Tag("known-bug")
+  void machineWithATenthOfTheClockSpeedIsNamed() {
+    SingleJobRun.Ending ending =
+        run(
+            _ -> {},
+            (stage, _) -> {
+              Machine machine = stage.cluster().world().currentMachine();
+              compute(stage, machine.name().equals("worker-5") ? 9 * WORK_A_KERNEL : 0);
+            });
+
+    assertThat(workersAfterChanges(ending)).as("a batch job gives it less work").isNotEmpty();
+    assertThat(verdicts(ending)).isEmpty();
   }
 
   @Test
