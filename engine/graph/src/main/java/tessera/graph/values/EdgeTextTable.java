@@ -1,6 +1,5 @@
 package tessera.graph.values;
 
-import tessera.core.step.TaskThread;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import tessera.api.Fields;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeOptions;
