@@ -21,6 +21,7 @@ from .references.pagerank import Continued, PageRank
 from .references.words import mix
 from .tolerance import Tolerance
 from .verdict import violations
+from .verdict.frontier import _check_leases
 
 URL = "http://host/1"
 DAY = 1_800_000_000
@@ -310,6 +311,17 @@ class References(unittest.TestCase):
             noticed = [medley_without(lost).values != right.values for lost in range(1000, 1080)]
         # An update that is never read, or that loses a merge, can leave no trace.
         self.assertGreater(sum(noticed), 50)
+
+
+class Leases(unittest.TestCase):
+    def test_a_late_reply_is_the_earlier_lease_only_if_it_was_held_up_for_a_term(self):
+        prompt = {"start": 6, "end": 6.2, "gateway": 0, "term": 4}
+        stall = {"start": 0, "end": 6.4}
+        for asked, stalls, overlap in [(0, [stall], False), (0, [], True), (3, [stall], True)]:
+            with self.subTest((asked, stalls)):
+                late = {"start": asked, "end": 6.5, "gateway": 1, "term": 4}
+                found = list(_check_leases([prompt, late], [], {0: [], 1: stalls}))
+                self.assertEqual(bool(found), overlap)
 
 
 class Probe(unittest.TestCase):

@@ -59,11 +59,17 @@ def _check_leases(leases, completions, stalls):
         asked = min(first["start"], second["start"])
         if any(done["start"] < second["end"] and done["end"] > asked for done in completions):
             continue
-        left = first["end"] - TRANSIT_SECONDS
-        if any(s["start"] < first["end"] and s["end"] > left for s in stalls[first["gateway"]]):
-            left = asked
-        if second["end"] < max(left, asked) + first["term"]:
+        # A reply that a stall held up may have left before one that arrived sooner.
+        if not (_may_follow(first, second, stalls) or _may_follow(second, first, stalls)):
             yield "one-lease", f"{first} overlaps {second}"
+
+
+def _may_follow(earlier, later, stalls):
+    """Whether the one's term, from when it left its gateway, may have ended before the other came."""
+    left = earlier["end"] - TRANSIT_SECONDS
+    if any(s["start"] < earlier["end"] and s["end"] > left for s in stalls[earlier["gateway"]]):
+        left = earlier["start"]
+    return later["end"] >= max(left, earlier["start"]) + earlier["term"]
 
 
 def _check_dates(leases, completions, clock_step):
