@@ -16,6 +16,6 @@ Date: 2027-01-09. Status: standing.
 - Pass a salt from node to node, and keep it on their disks. With an outside ensemble, controllers need no lasting disks; losing them would then lose the metadata too.
 - Chosen: `secret.pem` gains a secret. A session gives all passwords that it knows, and admits only the newest to every znode, so a change that is cut short can go on. Only the authority's directory adds secrets, or two copies could go separate ways. Each has a checksum, since a password from one damaged copy would shut out all other controllers.
 
-With an outside ensemble the token's salt is a hash of the secrets, so the command [can tell a file that is behind](../bugs/credentials/revoking-from-an-older-authority-locks-out-the-cluster.md).
+With an outside ensemble the leader tells a hash of the secrets that it uses, so the command [can tell a file that is behind](../bugs/credentials/revoking-from-an-older-authority-locks-out-the-cluster.md). Going by the hash that the last revocation recorded [failed once its file was lost](../bugs/credentials/lost-new-secret-keeps-the-token-for-ever.md).
 
 The price is a file to copy, as after `cluster renew`.

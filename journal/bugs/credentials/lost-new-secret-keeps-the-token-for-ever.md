@@ -1,11 +1,13 @@
-# A lost new secret keeps the dashboard's token for ever
+# A lost new secret kept the dashboard's token for ever
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
-**Found by** an independent check of the fixes of revocation. It takes an outside ZooKeeper. `revoke` writes a new `secret.pem`, which is lost before any controller has it. Later revocations still shut a certificate out, but exit with 1 and change neither the token nor the password.
+**Found by** an independent check of the fixes of revocation. No release has it, and it takes an outside ZooKeeper. `revoke` wrote a new `secret.pem`, which was lost before any controller had it. Later revocations still shut a certificate out, but exited with 1 and changed neither the token nor the password.
 
-**Cause.** `RevokeCommand` takes the token's salt for a hash of the secrets in use, but the salt changes before a controller has the new file.
+**Cause.** `RevokeCommand` took the token's salt for a hash of the secrets in use, but the salt changes before a controller has the new file.
 
-**Fix.** None yet. Comparing with a hash of the leader's own secrets has not been tried.
+**Fix.** The leader tells a hash of the passwords that it gives to ZooKeeper, and the command compares its file with that.
 
-**Test.** The open case of this name.
+**Test.** The case of this name, which showed the bug without the fix.
+
+**Cost.** If the lost file turns up and reaches a controller first, the two files go separate ways. The salt shows that there is such a file, so the command says to delete any copy of it.

@@ -7,6 +7,6 @@ The authority's `secret.pem` was damaged, or from a backup. A second revocation 
 
 **Cause.** Nothing compared the file with that password.
 
-**Fix.** The salt that the leader records is a hash of the secrets. The command adds to no file that lacks them, and exits with 1.
+**Fix.** The leader [tells a hash of the secrets in use](lost-new-secret-keeps-the-token-for-ever.md). The command adds to no file that lacks them, and exits with 1.
 
 **Test.** The case of this name. **Cost:** with an outside ZooKeeper, the token too changes only through the authority.

@@ -1,6 +1,5 @@
 package tessera.cli.cluster;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -12,6 +11,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -24,9 +24,10 @@ import tessera.client.RequestException;
 import tessera.net.cluster.Authority;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.ClusterDirectory.Held;
+import tessera.net.cluster.Credentials;
 import tessera.protocol.Identity;
+import tessera.protocol.Reply;
 import tessera.protocol.Role;
-import tessera.protocol.encoding.Bytes;
 
 /** {@code tessera cluster revoke}. */
 @Command(
@@ -106,29 +107,32 @@ final class RevokeCommand implements Action {
       throw new CommandFailure(
           "a revoked node keeps the token and the password for ZooKeeper, which only the authority can replace; repeat this in its directory");
     }
-    // The salt is a hash of the secrets in use. A file without those must never replace theirs.
-    Optional<Long> inUse = Token.salt(client);
-    if (inUse.isPresent() && !saltsOf(cluster).contains(inUse.get())) {
+    Path file = cluster.path().resolve("credentials/secret.pem");
+    Reply.TokenSalt leader = Token.read(client);
+    List<Long> held = hashesOf(cluster);
+    // A file without the secrets in use must never replace the controllers'.
+    if (leader.secretsInUse().filter(held::contains).isEmpty()) {
       throw new CommandFailure(
-          "%s is damaged or out of date, so the token and ZooKeeper's password stay; copy a controller's over it, and repeat this"
-              .formatted(cluster.path().resolve("credentials/secret.pem")));
+          "%s is damaged or out of date, so the token and ZooKeeper's password stay; copy the leader's over it, and repeat this"
+              .formatted(file));
     }
     cluster.addSecret();
-    changeToken(client, saltsOf(cluster).getLast());
+    changeToken(client, hashesOf(cluster).getLast());
+    if (leader.salt().filter(lastMade -> !held.contains(lastMade)).isPresent()) {
+      System.err.println(
+          "The last revocation wrote another secret.pem, which never came into use. Delete any copy of that.");
+    }
     System.err.printf(
         "Copy %s to every controller, and back it up. ZooKeeper's password changes as soon as one has it.%n",
-        cluster.path().resolve("credentials/secret.pem"));
+        file);
   }
 
   /** For each secret, a hash of it and of all before it. */
-  private static List<Long> saltsOf(ClusterDirectory cluster) throws IOException {
-    List<Long> salts = new ArrayList<>();
-    ByteArrayOutputStream all = new ByteArrayOutputStream();
-    for (byte[] secret : cluster.credentials().secrets()) {
-      all.writeBytes(secret);
-      salts.add(HexFormat.fromHexDigitsToLong(Bytes.sha256(all.toByteArray()), 0, 16));
-    }
-    return salts;
+  private static List<Long> hashesOf(ClusterDirectory cluster) throws IOException {
+    List<String> all = cluster.credentials().passwords();
+    return IntStream.rangeClosed(1, all.size())
+        .mapToObj(count -> Credentials.hashOf(all.subList(0, count)))
+        .toList();
   }
 
   private static void changeToken(ProtocolClient client, long salt) {

@@ -33,11 +33,11 @@ public final class Token {
 
   /** Throws if no leader answers. */
   public String current(ProtocolClient leader) {
-    return with(salt(leader));
+    return with(read(leader).salt());
   }
 
-  public static Optional<Long> salt(ProtocolClient leader) {
-    return ((Reply.TokenSalt) Client.await(leader.send(new Request.ReadTokenSalt()))).salt();
+  public static Reply.TokenSalt read(ProtocolClient leader) {
+    return (Reply.TokenSalt) Client.await(leader.send(new Request.ReadTokenSalt()));
   }
 
   /** The token until it is first changed. */

@@ -97,8 +97,12 @@ public sealed interface Reply {
   /** The serials of all revoked certificates. */
   record Revoked(List<Long> serials) implements Reply {}
 
-  /** That of the last {@link Request.ChangeToken}, if there was one. */
-  record TokenSalt(Optional<Long> salt) implements Reply {}
+  /**
+   * That of the last {@link Request.ChangeToken}, if there was one.
+   *
+   * @param secretsInUse a hash of those that the leader gives to an outside ZooKeeper
+   */
+  record TokenSalt(Optional<Long> salt, Optional<Long> secretsInUse) implements Reply {}
 
   /** Published tables, in the order of their names. */
   record Tables(List<TableInfo> tables) implements Reply {}

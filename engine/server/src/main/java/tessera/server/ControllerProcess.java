@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -175,6 +176,11 @@ public record ControllerProcess(
     @Override
     public boolean missedNoWrite() {
       return ensemble.missedNoWrite();
+    }
+
+    @Override
+    public Optional<Long> secretsInUse() {
+      return ensemble.secretsInUse();
     }
 
     @Override

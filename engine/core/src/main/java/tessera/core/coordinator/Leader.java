@@ -372,7 +372,9 @@ final class Leader {
       case Request.Revoke revoke -> revocations.revoke(revoke, reporter.status(), client);
       case Request.ListRevoked _ -> client.accept(new Reply.Revoked(revocations.serials()));
       case Request.ChangeToken(long salt) -> revocations.changeToken(salt, client);
-      case Request.ReadTokenSalt _ -> client.accept(new Reply.TokenSalt(revocations.tokenSalt()));
+      case Request.ReadTokenSalt _ ->
+          client.accept(
+              new Reply.TokenSalt(revocations.tokenSalt(), node.quorumParticipant.secretsInUse()));
     }
   }
 

@@ -2,6 +2,7 @@ package tessera.core.coordinator;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** This controller's member of the ZooKeeper ensemble. Callable from any thread. */
 public interface QuorumParticipant {
@@ -42,6 +43,11 @@ public interface QuorumParticipant {
   /** The controllers' addresses, if the ensemble is theirs. They may grow while this one runs. */
   default List<String> controllers() {
     return List.of();
+  }
+
+  /** A hash of the secrets that this controller gives to the ensemble, if that asks for any. */
+  default Optional<Long> secretsInUse() {
+    return Optional.empty();
   }
 
   /** Gives up the leadership, so that another controller takes it. Returns at once. */

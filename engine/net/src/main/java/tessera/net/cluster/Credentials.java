@@ -1,12 +1,14 @@
 package tessera.net.cluster;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.protocol.Identity;
+import tessera.protocol.encoding.Bytes;
 
 /**
  * Who this process is, and whom it trusts: its key, its certificate, the cluster's authority, and
@@ -123,6 +126,17 @@ public final class Credentials {
   /** The first of {@link #secrets}, which outlasts every change of keys. */
   public byte[] secret() throws IOException {
     return secrets().get(0);
+  }
+
+  /** Those for an outside ZooKeeper, one for each of the {@link #secrets}. */
+  public List<String> passwords() throws IOException {
+    return secrets().stream().map(secret -> "tessera:" + Bytes.sha256(secret)).toList();
+  }
+
+  /** Tells lists of {@link #passwords} apart, and gives none of them away. */
+  public static long hashOf(List<String> passwords) {
+    byte[] all = String.join(" ", passwords).getBytes(StandardCharsets.US_ASCII);
+    return HexFormat.fromHexDigitsToLong(Bytes.sha256(all), 0, 16);
   }
 
   /** What the {@link SecretFile} holds now, the oldest first. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -31,7 +32,6 @@ import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.Credentials;
-import tessera.protocol.encoding.Bytes;
 
 /**
  * An ensemble that the user runs. The leader holds an ephemeral node, so a takeover waits for the
@@ -76,7 +76,7 @@ public final class ExistingEnsemble implements Ensemble {
     this.cluster = cluster;
     credentials = cluster.credentials();
     role = cluster.ports().size() == 1 ? Role.LEADER : Role.UNKNOWN;
-    passwords = readPasswords();
+    passwords = credentials.passwords();
     cluster
         .zooKeeperSettings()
         .forEach((name, value) -> config.setProperty((String) name, (String) value));
@@ -247,8 +247,9 @@ public final class ExistingEnsemble implements Ensemble {
     return problem;
   }
 
-  private List<String> readPasswords() throws IOException {
-    return credentials.secrets().stream().map(secret -> "tessera:" + Bytes.sha256(secret)).toList();
+  @Override
+  public Optional<Long> secretsInUse() {
+    return Optional.of(Credentials.hashOf(passwords));
   }
 
   /** A session with a new password shuts out all earlier ones, which are then opened again. */
@@ -257,7 +258,7 @@ public final class ExistingEnsemble implements Ensemble {
     while (true) {
       LockSupport.parkNanos(SECRET_POLL.toNanos());
       try {
-        List<String> found = readPasswords();
+        List<String> found = credentials.passwords();
         if (found.size() > applied.size() && found.containsAll(passwords)) {
           passwords = found;
           connect().close();
