@@ -8,6 +8,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** An HTTP cancel, resume or drop that names no submission or version reaches only what is older than the request can be, whatever had the name before. Rollback, promote and the drop of a graph already had to name a version, and versions only grow.
 
-**Test.** `HttpApiIT.cancelResumeOrDropThatMayBeOlderThanTheFirstUseOfANameDoesNotReachIt`, and the case of this name, which showed the bug without the fix.
+**Test.** `HttpApiIT.cancelResumeOrDropThatMayBeOlderThanTheFirstUseOfANameDoesNotReachIt`, and the case of this name. Both failed without the fix.
 
 **Cost.** Such a request gets one 429 if the job or version came, or the leader changed, since its connection was opened or last answered.
