@@ -202,6 +202,11 @@ class AskedForTest {
         "year=2027/month=1/pt=20270104/a year=2027/month=1/pt=20270105/a changes",
         "pt=20270104/hour=23/a pt=20270105/hour=1/a changes",
         "batch=1/pt=20270104/a batch=2/pt=20270105/a changes",
+        "on=2027-01-04%2000%3A00%3A00.000000/a on=2027-01-05%2000%3A00%3A00.000000/a changes",
+        "run_id=scheduled__2027-01-04T00:00:00+00:00/a run_id=scheduled__2027-01-05T00:00:00+00:00/a changes/*",
+        "links-2027-01-04-1 links-2027-01-05-0 changes",
+        "batch_1 batch_2 changes",
+        "2027-01-04_09-30 2027-01-04_10-30 changes",
         "night1 night2 changes/night?"
       })
   void theChangesOfALaterDayReplaceThoseOfAnEarlier(String earlier, String later, String path) {
@@ -234,6 +239,10 @@ class AskedForTest {
         "2027-01-04/tld=de/seen=2026-03-01/a 2027-01-04/tld=de/seen=2026-11-20/a changes",
         "2027/01/04/seen=2026-03-01/a 2027/01/04/seen=2026-11-20/a changes",
         "seen=2026-03-01/day=2027-01-04/a seen=2026-11-20/day=2027-01-04/a changes",
+        "year=2027/bucket=1/a year=2027/bucket=2/a changes",
+        "y=2027/m=1/d=4/0 y=2027/m=1/d=4/1 changes",
+        "2027-W01/0 2027-W01/1 changes",
+        "part-00000-tid-5-2026-1-c000 part-00001-tid-5-2027-1-c000 changes",
         "a b changes"
       })
   void thePartsOfOneBatchOfChangesAddUp(String one, String other, String path) {
@@ -260,6 +269,13 @@ class AskedForTest {
         "2027-01-04_0000 2027-01-04_0001 changes",
         "batch=1/expires=2027-06-01/a batch=2/expires=2027-02-01/a changes",
         "batch=1/expires=2027-06-01/a batch=1/expires=2027-02-01/a changes",
+        "y=2027/m=01/d=04/a y=2027/m=01/d=05/a changes/*/*/*",
+        "crawl_id=CC-MAIN-2027-04/a crawl_id=CC-MAIN-2027-09/a changes",
+        "2027/01/04-links.txt 2027/01/05-links.txt changes",
+        "2027-W01/a 2027-W02/a changes",
+        "links-2027-01-04-0.txt links-2027-01-04-1.txt changes",
+        "links_20270104_00 links_20270104_01 changes",
+        "day=2027-01-04/batch_0 day=2027-01-04/batch_1 changes",
         "day=1/a late changes"
       })
   void changesWhoseOrderIsNotClearAreRefused(String one, String other, String path) {

@@ -1,18 +1,12 @@
 package tessera.graph.input;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.input.Split;
 
@@ -22,94 +16,6 @@ import tessera.core.input.Split;
  * of one day, which only their names can do. If those do not, the path is refused.
  */
 public final class ChangeBatches {
-  private static final String UNIT =
-      "(?:[a-z]+_)?(?:year|month|week|day|date|dt|ds|night|hour|hr|minute|time|timestamp|ts|batch|run|version|snapshot|crawl|fetched|segment)";
-
-  private static final String DATE =
-      "(?:19|20)[0-9]{2}[-_.]?[01][0-9](?:[-_.]?[0-3][0-9](?:[-_t ]?[0-9:]+z?)?)?";
-
-  /** The name of a directory, or of a file without its suffixes, that says when it is from. */
-  private static final Pattern TIME =
-      Pattern.compile(
-          "(?i)"
-              + UNIT
-              + "(?:=.*|[-_]?[0-9]+)|(?:(?!part|shard|chunk)[a-z]+[-_.])*(?:"
-              + DATE
-              + "|"
-              + UNIT
-              + "[-_]?[0-9]+)");
-
-  /** A date anywhere in a name, with any time of day. */
-  private static final Pattern DATED =
-      Pattern.compile(
-          "(?i)(?<![0-9])(?<day>(?:19|20)[0-9]{2}"
-              + "(?:([-_.])(?:0?[1-9]|1[0-2])\\2(?:0?[1-9]|[12][0-9]|3[01])|(?:0[1-9]|1[0-2])(?:0[1-9]|[12][0-9]|3[01]))"
-              + ")(?:[-_t ]?[012][0-9](?:[-_:.h]?[0-5][0-9]){0,2})?(?![0-9])");
-
-  /** A date with its year last, whose day and month may be in either order. */
-  private static final Pattern YEAR_LAST =
-      Pattern.compile(
-          "(?i)(?:(?<![0-9])(?:[0-3]?[0-9]([-_.])[0-3]?[0-9]\\1|(?:0[1-9]|[12][0-9]|3[01]){2})"
-              + "|(?:[0-3]?[0-9][-_. ]?)?(?<![a-z])(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-_. ]?(?:[0-3]?[0-9][-_. ])?)(?:19|20)[0-9]{2}(?![0-9])");
-
-  /** After a date, no time of day has three or five digits, or over nine. */
-  private static final Pattern DATE_AND_PART =
-      Pattern.compile(
-          "((?:19|20)[0-9]{2}[-_.]?[01][0-9][-_.]?[0-3][0-9])[-_](?:[0-9]{3}|[0-9]{5}|0[0-9]{9,})$");
-
-  private static final Pattern PART_WORD =
-      Pattern.compile("(?i)(?<![a-z])(?:part|shard|chunk|bucket)(?![a-z])");
-
-  /** As in {@code _01_of_02}, or Redshift's slice in {@code _0001_part_00}. */
-  private static final Pattern PART_NUMBER =
-      Pattern.compile("(?i)[-_][0-9]+[-_]?of[-_]?[0-9]|_?00[0-9]{2}_part_[0-9]");
-
-  /** This may number a part, or be just after midnight. */
-  private static final Pattern TIME_OR_PART = Pattern.compile(".*[-_](?:00)?0001");
-
-  /** A year, or the seconds or milliseconds since 1970. */
-  private static final Pattern MAY_BE_TIME =
-      Pattern.compile(
-          "(?<![0-9])(?:(?:19|20)[0-9]{2}(?:[01][0-9])?|1[0-9]{9}(?:[0-9]{3})?)(?![0-9])");
-
-  /** Names that give a time only together, as in {@code 2027/01/04}. An hour is a directory. */
-  private static final Pattern NESTED_DATE =
-      Pattern.compile(
-          "(?<=[/=])(?:19|20)[0-9]{2}(?:/[01]?[0-9]/[0-3]?[0-9]|[-/]?[01][0-9][-/]?[0-3][0-9])(?:/[012][0-9](?=/))?(?=/|$)");
-
-  private static final Pattern ENDS_IN_DATE = Pattern.compile(NESTED_DATE.pattern() + "$");
-
-  private static final Pattern BARE_YEAR =
-      Pattern.compile("(?i)(?<=/)(?:19|20)[0-9]{2}(?=/(?:month|week)=)");
-
-  /** The units of the calendar, the longest first. */
-  private static final List<Pattern> CALENDAR =
-      Stream.of("year", "month", "week", "day|date|dt|ds|night", "hour|hr", "minute")
-          .map(unit -> Pattern.compile("(?i)(?:[a-z]+_)?(?:" + unit + ")(?![a-z]).*"))
-          .toList();
-
-  private static final int YEAR = 0;
-  private static final int MONTH = 1;
-  private static final int WEEK = 2;
-  private static final int DAY = 3;
-
-  /** A UUID or a hash, whose digits mean nothing. */
-  private static final Pattern RANDOM =
-      Pattern.compile(
-          "(?i)[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}|(?=[0-9a-f]*[0-9][a-f])[0-9a-f]{16,}");
-
-  /** Its numbers, from the first to the last, tell which is the later. */
-  private static final Pattern ORDERED = Pattern.compile("[^0-9]*([0-9]+|[0-9]{4}.*)");
-
-  /** What writers call the pieces of one table. */
-  private static final Pattern PART =
-      Pattern.compile("(?i).*(part|shard|chunk|bucket|data_|=|[0-9]{3}|[0-9a-f]{16}).*");
-
-  /** Marks a time such as 01-02-2027. No name has it. */
-  private static final String UNORDERED = "//";
-
-  private static final Pattern NUMBER = Pattern.compile("[0-9]+");
-
   private ChangeBatches() {}
 
   /** The batches, the earliest first. There is at least one. */
@@ -118,12 +24,7 @@ public final class ChangeBatches {
       return List.of(splits);
     }
     SortedMap<String, List<Split>> batches = byTime(splits, /* withInnerDates= */ true);
-    long shapes =
-        batches.keySet().stream()
-            .map(time -> NUMBER.matcher(time).replaceAll("0"))
-            .distinct()
-            .count();
-    if (batches.size() > 1 && (shapes > 1 || batches.firstKey().contains(UNORDERED))) {
+    if (!TimesInNames.areOrdered(batches.keySet())) {
       throw refusal(path, "holds several days or batches whose order their names do not show");
     }
     List<List<Split>> ordered = List.copyOf(batches.values());
@@ -133,7 +34,33 @@ public final class ChangeBatches {
     for (List<Split> batch : batches.values()) {
       requireOneBatch(path, batch);
     }
+    requireSureCuts(path, ordered, sharedDirectories(splits));
     return ordered;
+  }
+
+  /**
+   * Files that add up must not differ in what may be a date, and others not just in what may number
+   * a part.
+   */
+  private static void requireSureCuts(String path, List<List<Split>> batches, int shared) {
+    Map<String, String> ofEarlierBatches = new HashMap<>();
+    for (List<Split> batch : batches) {
+      String first = batch.getFirst().location();
+      List<String> dates = TimesInNames.doubtfulDatesIn(first, shared);
+      Map<String, String> own = new HashMap<>();
+      for (String file : batch.stream().map(Split::location).distinct().toList()) {
+        String stem = TimesInNames.withoutPartNumber(file, shared);
+        if (ofEarlierBatches.containsKey(stem)
+            || !TimesInNames.doubtfulDatesIn(file, shared).equals(dates)) {
+          throw refusal(
+              path,
+              "holds %s and %s, whose names do not show whether one replaces the other"
+                  .formatted(ofEarlierBatches.getOrDefault(stem, first), file));
+        }
+        own.put(stem, file);
+      }
+      ofEarlierBatches.putAll(own);
+    }
   }
 
   private static SortedMap<String, List<Split>> byTime(List<Split> splits, boolean withInnerDates) {
@@ -143,152 +70,17 @@ public final class ChangeBatches {
     for (Split split : splits) {
       String time =
           timeOfFile.computeIfAbsent(
-              split.location(), file -> timeOf(file, shared, withInnerDates));
+              split.location(), file -> TimesInNames.timeOf(file, shared, withInnerDates));
       batches.computeIfAbsent(time, _ -> new ArrayList<>()).add(split);
     }
     return batches;
-  }
-
-  /**
-   * Such that the order of these texts is that of the times, if they differ only in their numbers.
-   */
-  private static String timeOf(String file, int shared, boolean withInnerDates) {
-    List<String> names = namesIn(BARE_YEAR.matcher(file).replaceAll("year=$0"));
-    StringBuilder time = new StringBuilder();
-    NESTED_DATE
-        .matcher(String.join("/", names))
-        .results()
-        .map(MatchResult::group)
-        .filter(date -> date.contains("/"))
-        .map(date -> date.replace('/', '-'))
-        .filter(date -> Stream.of(date, date.replace("-", "")).anyMatch(DATED.asMatchPredicate()))
-        .forEach(date -> time.append(sortable(date)));
-    List<String> own = timesAmong(names, shared, withInnerDates);
-    // Without a date, day=1 may count within the directory above it.
-    boolean hasDate = own.stream().anyMatch(DATED.asPredicate());
-    boolean dated = hasDate || own.stream().anyMatch(name -> unitOf(name) <= MONTH);
-    // Weeks start again at about New Year, and so do months that have no year.
-    int firstCyclic = names.stream().anyMatch(name -> unitOf(name) == YEAR) ? WEEK : MONTH;
-    ToIntFunction<String> rank =
-        name -> {
-          int unit = dated ? unitOf(name) : YEAR;
-          return hasDate && unit >= firstCyclic && unit < DAY ? CALENDAR.size() : unit;
-        };
-    own.stream().sorted(Comparator.comparingInt(rank)).forEach(name -> time.append(timeIn(name)));
-    return time.toString();
-  }
-
-  /**
-   * Those of a file's own names that tell its time. A column with a date, but not named like a
-   * time, does so only if nothing else names the day.
-   *
-   * @param withInnerDates whether such a column counts below a counter or another such column
-   */
-  private static List<String> timesAmong(List<String> names, int shared, boolean withInnerDates) {
-    int table = Math.max(0, shared - 1);
-    while (table > 0 && names.get(table).contains("=")) {
-      table--;
-    }
-    boolean hasDay =
-        names.stream()
-            .skip(table)
-            .filter(TIME.asMatchPredicate())
-            .anyMatch(CALENDAR.get(DAY).asMatchPredicate());
-    boolean isInner = false;
-    List<String> times = new ArrayList<>();
-    for (int at = table; at < names.size(); at++) {
-      String name = names.get(at);
-      boolean isOther = isDateOfColumn(name) && !TIME.matcher(name).matches();
-      boolean isTime = !timeIn(name).isEmpty();
-      if (at >= shared && isTime && !(isOther && (hasDay || (isInner && !withInnerDates)))) {
-        times.add(name);
-      }
-      isInner |= isTime && unitOf(name) >= DAY;
-      hasDay |=
-          !isOther
-              && ((isTime && DATED.matcher(name).find())
-                  || ENDS_IN_DATE.matcher(String.join("/", names.subList(0, at + 1))).find());
-    }
-    return times;
-  }
-
-  /** Any other value, such as a URL, may have a date in it, so it must be one as a whole. */
-  private static boolean isDateOfColumn(String name) {
-    String value = plain(name).substring(plain(name).indexOf('=') + 1);
-    return name.contains("=") && DATED.matcher(value.replaceFirst("Z$", "")).matches();
-  }
-
-  private static String plain(String name) {
-    return DATE_AND_PART.matcher(name).replaceFirst("$1").replace("%3A", ":");
-  }
-
-  /** Its place in the {@link #CALENDAR}. Counters, such as {@code segment=2}, come last. */
-  private static int unitOf(String name) {
-    return DATED.matcher(name).find()
-        ? DAY
-        : (int) CALENDAR.stream().takeWhile(unit -> !unit.matcher(name).matches()).count();
-  }
-
-  private static String timeIn(String name) {
-    String spelt = plain(name);
-    if (isDateOfColumn(name)) {
-      return sortable(spelt);
-    }
-    String bare = spelt.contains("=") ? "" : RANDOM.matcher(spelt).replaceAll("x");
-    // A writer that adds a random id, as Trino does, stamps each part of a day with its own time.
-    Optional<String> date =
-        DATED
-            .matcher(bare)
-            .results()
-            .map(
-                found ->
-                    bare.equals(spelt) && !isOfPart(bare, found)
-                        ? found.group()
-                        : found.group("day"))
-            .findFirst();
-    if (date.filter(TIME_OR_PART.asMatchPredicate()).isPresent()) {
-      return date.get() + UNORDERED;
-    } else if (TIME.matcher(spelt).matches()) {
-      return sortable(spelt);
-    }
-    return date.map(ChangeBatches::sortable)
-        .or(
-            () ->
-                YEAR_LAST
-                    .matcher(bare)
-                    .results()
-                    .map(found -> found.group() + UNORDERED)
-                    .findFirst())
-        .orElse("");
-  }
-
-  /** Whether what follows a date in a name is one part's number or time, and not its batch's. */
-  private static boolean isOfPart(String name, MatchResult date) {
-    return PART_WORD.matcher(name.substring(0, date.start())).find()
-        || PART_NUMBER.matcher(name.substring(date.end("day"))).lookingAt();
-  }
-
-  private static String sortable(String time) {
-    return NUMBER
-            .matcher(time)
-            .replaceAll(
-                number -> "0".repeat(Math.max(0, 20 - number.group().length())) + number.group())
-        + (ORDERED.matcher(time).matches() ? "/" : UNORDERED);
-  }
-
-  /** The digits of a time do not make a name a part's, though a part may have a year's number. */
-  private static boolean areParts(List<String> names) {
-    return names.stream().allMatch(PART.asMatchPredicate())
-        && names.stream()
-            .map(name -> MAY_BE_TIME.matcher(DATED.matcher(name).replaceAll("x")).replaceAll("x"))
-            .anyMatch(PART.asMatchPredicate());
   }
 
   /** A glob may also have been meant to give one batch for each match. A directory is one input. */
   private static void requireOneBatch(String path, List<Split> batch) {
     List<String> pattern = List.of(path.split("/"));
     List<List<String>> files =
-        batch.stream().map(Split::location).distinct().map(ChangeBatches::namesIn).toList();
+        batch.stream().map(Split::location).distinct().map(TimesInNames::namesIn).toList();
     for (int depth = 0; depth < pattern.size(); depth++) {
       int at = depth;
       List<String> matches =
@@ -297,7 +89,9 @@ public final class ChangeBatches {
               .map(names -> names.get(at))
               .distinct()
               .toList();
-      if (pattern.get(at).matches(".*[*?\\[{].*") && matches.size() > 1 && !areParts(matches)) {
+      if (pattern.get(at).matches(".*[*?\\[{].*")
+          && matches.size() > 1
+          && !TimesInNames.areParts(matches)) {
         throw refusal(
             path,
             "matches %s and %s, whose names do not show whether one replaces the other"
@@ -306,15 +100,11 @@ public final class ChangeBatches {
     }
   }
 
-  private static List<String> namesIn(String file) {
-    return List.of(file.replaceFirst("(\\.[A-Za-z][A-Za-z0-9]*)+$", "").split("/"));
-  }
-
   private static int sharedDirectories(List<Split> splits) {
     List<List<String>> files =
         splits.stream()
             .filter(split -> split.start() == 0)
-            .map(split -> namesIn(split.location()))
+            .map(split -> TimesInNames.namesIn(split.location()))
             .toList();
     int least = files.stream().mapToInt(List::size).min().orElse(0);
     return (int)
@@ -328,7 +118,7 @@ public final class ChangeBatches {
 
   private static BadInputException refusal(String path, String reason) {
     return new BadInputException(
-        "--changes %s %s; give each batch its own --changes, the latest last, or put the parts of one batch in one directory and name that"
+        "--changes %s %s; give each batch its own --changes, the latest last, or put the parts of one batch in one directory, with names such as part-1, and name that"
             .formatted(path, reason));
   }
 }
