@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Test.** Six rows of `LinkRulesTest.timesCompareAsTimesHoweverTheyAreWritten`. Four were run without the fix, and failed.
 
-**Cost.** Two more patterns are tried on each time in text. That was not timed. `GMT` beside `BST` is still refused.
+**Cost.** Two more patterns are tried on each time in text. That was not timed.

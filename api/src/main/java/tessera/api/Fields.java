@@ -28,6 +28,14 @@ public interface Fields {
   /** The same without copying or decoding. The slice is valid until the next record. */
   ByteSlice getBytes(int column);
 
+  /**
+   * The same for an id, as a graph with text ids spells it: a number of Parquet or JSON such as 2.0
+   * is {@code 2}, unless it is so large that it may have lost digits.
+   */
+  default ByteSlice getId(int column) {
+    return getBytes(column);
+  }
+
   /** A signed decimal number or a Parquet integer. A Parquet uint64 is given as its 64 bits. */
   long getLong(int column);
 

@@ -77,13 +77,25 @@ public record Records<T>(int index, String name, Source<T> source)
    *     BadRecordException} or {@link NumberFormatException}
    * @param codec how records are kept; empty if each visit reads the files
    * @param prose see {@link #asProse}
+   * @param optionalLast see {@link #withOptionalLastColumn}
    */
   public record Source<T>(
       FileInput files,
       List<String> columns,
       Function<Fields, T> parser,
       Optional<Codec<T>> codec,
-      Optional<Quotes> prose) {
+      Optional<Quotes> prose,
+      boolean optionalLast) {
+    /** One that needs all its columns. */
+    public Source(
+        FileInput files,
+        List<String> columns,
+        Function<Fields, T> parser,
+        Optional<Codec<T>> codec,
+        Optional<Quotes> prose) {
+      this(files, columns, parser, codec, prose, false);
+    }
+
     /** One that is not prose. */
     public Source(
         FileInput files,
@@ -98,12 +110,20 @@ public record Records<T>(int index, String name, Source<T> source)
      * that lacks a column is refused.
      */
     public Source<T> asProse(Quotes quotes) {
-      return new Source<>(files, columns, parser, codec, Optional.of(quotes));
+      return new Source<>(files, columns, parser, codec, Optional.of(quotes), optionalLast);
+    }
+
+    /**
+     * The same, but a file that names its columns may leave out the last, if it has no others. Such
+     * a record has a smaller {@link Fields#size}.
+     */
+    public Source<T> withOptionalLastColumn() {
+      return new Source<>(files, columns, parser, codec, prose, true);
     }
 
     /** The same, parsed before the program starts and kept encoded, in memory or in local files. */
     public Source<T> cached(Codec<T> codec) {
-      return new Source<>(files, columns, parser, Optional.of(codec), prose);
+      return new Source<>(files, columns, parser, Optional.of(codec), prose, optionalLast);
     }
   }
 

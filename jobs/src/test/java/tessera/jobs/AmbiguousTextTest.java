@@ -35,6 +35,8 @@ class AmbiguousTextTest {
       strings = {
         "new_url,old_url~3,2",
         "new,old~3,2",
+        "new_address,old_address~3,2",
+        "current_link,legacy_link~3,2",
         "canonical,url~3,2",
         "finalUrl,status,originalUrl~3,301,2",
         "old_url,new_url~2,3"
@@ -204,6 +206,15 @@ class AmbiguousTextTest {
   }
 
   @Test
+  void titlesAfterAnyTwoIdsMayHoldTheSeparator() {
+    tester.file("links", "a|b|Home page\nb|c|News | Sport | A site\nc|a|A | B\n");
+    tester.file("tags", "a|b|c x\na|b|c|d y\ne|f|g|h|i x\n");
+
+    assertThat(rank("links --ids text --columns 0,1").byKey()).containsOnlyKeys("a", "b", "c");
+    assertThat(rank("tags --ids text --columns 0,1").byKey()).containsKeys("a|b|c", "x");
+  }
+
+  @Test
   void wholeNumberOfJsonIsOneTextIdInAnySpelling() {
     tester.file(
         "links.jsonl",
@@ -212,10 +223,12 @@ class AmbiguousTextTest {
         {"src":2,"dst":1e1}
         {"src":10,"dst":"3.0"}
         {"src":2101.10,"dst":1e999999999}
+        {"src":1e-9999999999,"dst":1e9999999999}
         """);
 
     assertThat(rank("links.jsonl --ids text").byKey())
-        .containsOnlyKeys("1", "2", "10", "3.0", "2101.10", "1e999999999");
+        .containsOnlyKeys(
+            "1", "2", "10", "3.0", "2101.10", "1e999999999", "1e-9999999999", "1e9999999999");
   }
 
   @ParameterizedTest
@@ -223,6 +236,7 @@ class AmbiguousTextTest {
       strings = {
         "\"doc_id\":1,\"page\":0.5",
         "\"site\":1,\"pages\":0.5",
+        "\"rank\":0.5,\"nodes\":1",
         "\"rank\":0.5,\"page\":1"
       })
   void valuesThatAreNamedLikeIdsDisplaceNoIds(String members) {

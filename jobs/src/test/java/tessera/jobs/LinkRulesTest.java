@@ -130,6 +130,10 @@ class LinkRulesTest {
       2027-01-04-10:00:00 | 2027-01-04 11:00:00
       2027-10-31 02:30:00 CEST | 2027-10-31 02:10:00 CET
       2027-01-04 10:00:00 PST | 2027-07-04 10:00:00 PDT
+      2027-10-31 01:30:00 BST | 2027-10-31 01:10:00 GMT
+      9e10 | 9f00
+      0099 | 00a0
+      5000 | 1e5
       """)
   void timesCompareAsTimesHoweverTheyAreWritten(String earlier, String later) {
     tester
@@ -144,6 +148,7 @@ class LinkRulesTest {
   @CsvSource({
     "12/31/2026, 01/02/2027",
     "Jan 5 2027, Feb 5 2027",
+    "1e10, 2000",
     "2027-11-07 01:30 PDT, 2027-11-07 01:10 PST"
   })
   void timesWhoseOrderIsUnclearAreRefused(String earlier, String later) {
@@ -357,6 +362,69 @@ class LinkRulesTest {
         .hasMessageContainingAll("night.jsonl", "\"status\"");
     assertThatThrownBy(() -> rank(options.formatted("status", "night", "base")))
         .hasMessageContainingAll("night.jsonl", "\"status\"");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      status > dst | refused
+      status > dst OR status + src = 0 AND src = 1 | refused
+      status > dst OR dst = 3 | 3
+      coalesce(status, dst) > 1 | 3
+      NOT (status < dst AND src = 2) | 3
+      """)
+  void changesThatLackOneColumnOfAComparisonAreNotDroppedWhole(String condition, String target) {
+    tester.file("base.jsonl", "{\"src\":1,\"dst\":2,\"status\":200}\n");
+    tester.file("night.jsonl", "{\"src\":1,\"dst\":3,\"code\":200}\n");
+    String[] options = {"--input=base.jsonl", "--changes=night.jsonl", "--where=" + condition};
+
+    if (target.equals("refused")) {
+      assertThatThrownBy(() -> tester.run(PageRank::new, options))
+          .hasMessageContainingAll("night.jsonl", "\"status\"");
+    } else {
+      assertThat(tester.run(PageRank::new, options).byKey()).containsOnlyKeys("1", target);
+    }
+  }
+
+  @Test
+  void removedPageOfAGraphThatIsNotNormalGoesDespiteNormalize() {
+    tester.file("log", "http://a/ http://b/\nhttp://C http://x/\nhttp://d/ http://y/\n");
+    tester.file("night", "http://b http://a\n").file("gone", "http://C\nhttp://D\n");
+    save("--input=log", "--ids=text");
+
+    assertThat(rank("--input=graph --changes=night --removed=gone --normalize").byKey())
+        .containsOnlyKeys("http://a/", "http://b/");
+  }
+
+  @Test
+  void wholeFloatsOfJsonAreTextIdsInSetsOfSeeds() {
+    String seed = "{\"set\":\"news\",\"id\":%s,\"weight\":1}\n";
+    tester.file("links", "1 2\n2 3.0\n3 1\n").file("whole.csv", "news,1,1\nnews,2,1\nnews,3.0,1\n");
+    tester.file("floats.jsonl", seed.repeat(3).formatted("1", "2.0", "\"3.0\""));
+
+    assertSame(
+        rank("--input=links --ids=text --seeds=floats.jsonl"),
+        rank("--input=links --ids=text --seeds=whole.csv"));
+  }
+
+  @Test
+  void setsOfSeedsNeedNoWeightsIfTheirColumnsHaveNames() {
+    String rows = "{\"set\":\"a\",\"id\":1}\n".repeat(100) + "{\"set\":\"a\",\"id\":2%s}\n";
+    tester.file("links", "1 2\n2 3\n").file("named.csv", "set,id\na,1\na,2\n");
+    tester.file("ones", "a 1 1\na 2 1\n").file("ones.jsonl", rows.formatted(""));
+    tester.file("late", "a 1 1\na 2 5\n").file("late.jsonl", rows.formatted(",\"weight\":5"));
+    tester.file("null.jsonl", rows.formatted(",\"weight\":null"));
+    tester.file("other.jsonl", "{\"set\":\"a\",\"id\":1,\"score\":2}\n");
+
+    assertSame(rank("--input=links --seeds=ones.jsonl"), rank("--input=links --seeds=ones"));
+    assertSame(rank("--input=links --seeds=named.csv"), rank("--input=links --seeds=ones"));
+    assertSame(rank("--input=links --seeds=late.jsonl"), rank("--input=links --seeds=late"));
+    assertThatThrownBy(() -> rank("--input=links --seeds=null.jsonl"))
+        .hasMessageContaining("weight");
+    assertThatThrownBy(() -> rank("--input=links --seeds=other.jsonl"))
+        .hasMessageContaining("weight");
   }
 
   @Test

@@ -52,6 +52,11 @@ public interface VertexIds {
    */
   void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor);
 
+  /** Whether the edges have numbers, to which a list has given names. */
+  default boolean areNamedNumbers() {
+    return false;
+  }
+
   /** Whether the ids came from signed columns, so that a user expects negative ones to be least. */
   default boolean areSigned() {
     return false;

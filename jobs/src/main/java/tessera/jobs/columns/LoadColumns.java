@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
@@ -89,6 +90,19 @@ public final class LoadColumns implements Job {
             "records",
             Records.columns(
                 named, files.columns(), fields -> parse(fields, files.columns(), fallback)));
+    var lookup =
+        new VertexLookup(
+            tables,
+            graph,
+            (partition, ids) ->
+                partition
+                    .of(entries)
+                    .forEach(
+                        entry -> {
+                          if (entry.values.length > 0) {
+                            ids.accept(entry.id);
+                          }
+                        }));
     // A vertex has 1 here, and 1 more for each of its records.
     LongTable marks = tables.longs("marks", graph.vertices(), Merge.sum());
     List<LongTable> values =
@@ -111,7 +125,7 @@ public final class LoadColumns implements Job {
                     read,
                     match(
                         partition.of(entries),
-                        partition.of(graph).ids(),
+                        batch -> lookup.find(partition, batch),
                         partition.of(marks),
                         found ->
                             found.forEach(
@@ -158,13 +172,14 @@ public final class LoadColumns implements Job {
               var _ =
                   match(
                       partition.of(entries),
-                      ids,
+                      batch -> lookup.find(partition, batch),
                       partition.of(marks),
                       found ->
                           otherSpellings(found, ids)
                               .forEach(each -> each.add(-1, partition, marks, values, matched)));
             });
     return controller -> {
+      lookup.prepare(controller);
       controller.pass(mark);
       controller.pass(send);
       long all = controller.get(read);
@@ -202,7 +217,7 @@ public final class LoadColumns implements Job {
     Arrays.setAll(
         values,
         at -> fields.isNull(at + 1) ? fallback : Double.doubleToLongBits(fields.getDouble(at + 1)));
-    ByteSlice id = fields.getBytes(0);
+    ByteSlice id = fields.getId(0);
     return new Entry(
         Arrays.copyOfRange(id.array(), id.offset(), id.offset() + id.length()), values);
   }
@@ -210,7 +225,7 @@ public final class LoadColumns implements Job {
   /** Hands over the records whose ids are vertices, in batches. Returns how many it has read. */
   private static long match(
       Records.View<Entry> entries,
-      VertexIds ids,
+      Function<List<byte[]>, List<OptionalLong>> ids,
       LongTable.View marks,
       Consumer<List<Match>> visitor) {
     List<Entry> batch = new ArrayList<>();
@@ -234,8 +249,9 @@ public final class LoadColumns implements Job {
     return read[0];
   }
 
-  private static List<Match> matchesOf(List<Entry> entries, VertexIds ids, LongTable.View marks) {
-    List<OptionalLong> numbers = ids.parseAll(entries.stream().map(Entry::id).toList());
+  private static List<Match> matchesOf(
+      List<Entry> entries, Function<List<byte[]>, List<OptionalLong>> ids, LongTable.View marks) {
+    List<OptionalLong> numbers = ids.apply(entries.stream().map(Entry::id).toList());
     int[] known =
         IntStream.range(0, entries.size()).filter(at -> numbers.get(at).isPresent()).toArray();
     long[] vertices = IntStream.of(known).mapToLong(at -> numbers.get(at).orElseThrow()).toArray();

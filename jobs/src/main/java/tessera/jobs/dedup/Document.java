@@ -17,7 +17,7 @@ final class Document {
 
   /** A null text is an empty one. */
   Document(Fields fields, GraphInput.Ids ids, Output output) {
-    id = ids == GraphInput.Ids.TEXT ? copyOf(fields.getBytes(0)) : numberOf(fields);
+    id = ids == GraphInput.Ids.TEXT ? copyOf(fields.getId(0)) : numberOf(fields);
     if (ids == GraphInput.Ids.TEXT) {
       output.limitingFormat().requireId(id, 0, id.length);
     }
@@ -35,7 +35,7 @@ final class Document {
 
   private static byte[] numberOf(Fields fields) {
     try {
-      long number = fields.getLong(0);
+      long number = wholeNumberOf(fields);
       // A uint64 is given as its bits.
       if (number < 0 && !fields.getString(0).contains("-")) {
         throw new BadRecordException("an id below 2^63");
@@ -45,6 +45,19 @@ final class Document {
       throw fields.isNull(0)
           ? e
           : new BadRecordException(e.getMessage() + "; --ids text accepts any id");
+    }
+  }
+
+  /** Warehouses export integers as decimals. */
+  private static long wholeNumberOf(Fields fields) {
+    try {
+      return fields.getLong(0);
+    } catch (BadRecordException e) {
+      try {
+        return Long.parseLong(fields.getId(0).toString());
+      } catch (NumberFormatException | BadRecordException _) {
+        throw e;
+      }
     }
   }
 

@@ -137,7 +137,8 @@ final class SeedSets {
   /** After a numeric id, a comment may begin anywhere in the line. A set may be called c#. */
   private static boolean hasComment(Fields row) {
     return NUMBER_AND_COMMENT.matcher(row.getString(0)).lookingAt()
-        || IntStream.of(1, 2).anyMatch(at -> !row.isNull(at) && row.getString(at).contains("#"));
+        || IntStream.range(1, row.size())
+            .anyMatch(at -> !row.isNull(at) && row.getString(at).contains("#"));
   }
 
   private static <T> Records.Source<T> rows(
@@ -145,9 +146,10 @@ final class SeedSets {
     FileInput files =
         new FileInput(List.of(location), List.of(), FileInput.Header.DETECTED, false, false, 0);
     return Records.columns(
-        graph.ids() == GraphInput.Ids.TEXT ? files.withSyntaxOf(graph.files()) : files,
-        List.of("set", "id", "weight"),
-        parser);
+            graph.ids() == GraphInput.Ids.TEXT ? files.withSyntaxOf(graph.files()) : files,
+            List.of("set", "id", "weight"),
+            parser)
+        .withOptionalLastColumn();
   }
 
   /** An aggregate with an exact sum for each set. */
@@ -198,9 +200,9 @@ final class SeedSets {
     if (set < 0) {
       throw new BadRecordException("one of the sets " + String.join(", ", names));
     }
-    ByteSlice id = row.getBytes(1);
+    ByteSlice id = row.getId(1);
     byte[] copy = Arrays.copyOfRange(id.array(), id.offset(), id.offset() + id.length());
-    double weight = row.getDouble(2);
+    double weight = row.size() > 2 ? row.getDouble(2) : 1;
     if (!(weight >= 0 && Double.isFinite(weight))) {
       throw new BadRecordException("a weight that is finite and not negative");
     }

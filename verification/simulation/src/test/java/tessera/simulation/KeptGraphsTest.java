@@ -480,6 +480,21 @@ class KeptGraphsTest {
   }
 
   @Test
+  void verticesThatAListHasNamedAreLoadedByTheirNamesOrNumbers() {
+    graphs.write("crawl/vertices", "0\tcom.a\n1\tcom.b\n2\t1\n");
+    graphs.write("crawl/edges", "0\t1\n1\t2\n");
+    graphs.write("names", "com.a 5\n1 7\ncom.gone 9\n");
+    graphs.write("numbers", "0 5\n2 7\nnone 9\n");
+    graphs.run("import --input crawl --keep web");
+
+    for (String file : List.of("names", "numbers")) {
+      graphs.run("load --graph web --input %s --columns id,%<s".formatted(file));
+
+      assertThat(graphs.export(file)).isEqualTo(Map.of("com.a", "5.0", "com.b", "0.0", "1", "7.0"));
+    }
+  }
+
+  @Test
   void columnsThatDifferInCaseAreExportedTogether() {
     keep(false);
     graphs.write("values", "10 1 2\n");

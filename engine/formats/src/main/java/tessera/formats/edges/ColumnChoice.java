@@ -234,10 +234,12 @@ record ColumnChoice(
             .formatted(schema.nameOf((named.isEmpty() ? rivals : named).getFirst())));
   }
 
-  /** A plural, such as {@code pages}, is a count. */
+  /** A plural, such as {@code pages}, is a count, unless the other column is surely the value. */
   private boolean hasIdsInSecond() {
     return namesIds(1)
-        && !schema.nameOf(1).matches("(?i).*s")
+        && (!schema.nameOf(1).matches("(?i).*s")
+            || schema.nameOf(0).matches("(?i).*(rank|score|value|weight)s?")
+            || (schema.typeOf(0).isNumber() && schema.typeOf(1) == ValueType.TEXT))
         && (schema.format() != Schema.Format.PARQUET || mayHoldIds(1) || !mayHoldIds(0))
         && !namesIds(0)
         && !schema.nameOf(0).matches("(?i).*_id");

@@ -16,6 +16,7 @@ import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.Operator;
 import tessera.formats.expressions.Term;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.InputKind;
@@ -134,12 +135,11 @@ public record EdgeSurvey(
     }
     Optional<String> cause = Optional.empty();
     for (Expression part : where.get().conjuncts().toList()) {
-      if (part.columns().allMatch(absent::contains)) {
-        Object value = Term.of(part, _ -> _ -> null).at(0);
-        if (Term.is(false, value)) {
-          return;
-        }
-        cause = value == null ? cause.or(() -> part.columns().findFirst()) : cause;
+      if (part.columns().allMatch(absent::contains)
+          && Term.is(false, Term.of(part, _ -> _ -> null).at(0))) {
+        return;
+      } else if (failsWithout(absent, part)) {
+        cause = cause.or(() -> part.columns().filter(absent::contains).findFirst());
       }
     }
     if (cause.isPresent()) {
@@ -148,6 +148,38 @@ public record EdgeSurvey(
           "%s: no file of its path has the column \"%s\", so --where would drop all their links; this one has %s; say what holds without it, with coalesce or IS NULL"
               .formatted(first.location(), cause.get(), first));
     }
+  }
+
+  /** Whether a null keeps the condition from holding, whatever the other columns are. */
+  private static boolean failsWithout(List<String> absent, Expression condition) {
+    List<Expression> parts = condition.conjuncts().toList();
+    if (parts.size() > 1) {
+      return parts.stream().anyMatch(part -> failsWithout(absent, part));
+    }
+    return condition instanceof Expression.Call call
+            && call.operator() == Operator.OR
+            && !call.columns().allMatch(absent::contains)
+        ? failsWithout(absent, call.operands().getFirst())
+            && failsWithout(absent, call.operands().getLast())
+        : isNullWithout(absent, condition);
+  }
+
+  private static boolean isNullWithout(List<String> absent, Expression value) {
+    if (value.columns().allMatch(absent::contains)) {
+      return Term.of(value, _ -> _ -> null).at(0) == null;
+    }
+    if (!(value instanceof Expression.Call(Operator operator, List<Expression> operands, int _))) {
+      return false;
+    }
+    Expression first = operands.get(operator == Operator.IF ? 1 : 0);
+    return switch (operator) {
+      case IS_NULL -> false;
+      case AND, OR, COALESCE, IF ->
+          isNullWithout(absent, first) && isNullWithout(absent, operands.getLast());
+      default ->
+          isNullWithout(absent, first)
+              || (operands.size() > 1 && isNullWithout(absent, operands.getLast()));
+    };
   }
 
   /** Throws if a batch begins with a page's URL. */

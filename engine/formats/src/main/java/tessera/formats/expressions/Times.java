@@ -45,9 +45,9 @@ public final class Times {
   private static final Map<String, String> EUROPEAN_OFFSETS =
       Map.of(
           "WET", "+00", "WEST", "+01", "CET", "+01", "CEST", "+02", "MET", "+01", "MEST", "+02",
-          "EET", "+02", "EEST", "+03");
+          "EET", "+02", "EEST", "+03", "BST", "+01");
 
-  private static final Pattern EUROPEAN_ZONE = Pattern.compile("(?<![A-Z])[WCME]ES?T$");
+  private static final Pattern EUROPEAN_ZONE = Pattern.compile("(?<![A-Z])([WCME]ES?T|BST)$");
 
   /** No two zones differ by more. */
   private static final int MOST_DAYS_BETWEEN_ZONES = 2;

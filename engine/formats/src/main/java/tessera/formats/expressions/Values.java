@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -193,6 +194,18 @@ public final class Values {
       return text.equalsIgnoreCase("nan")
           ? Double.NaN
           : text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    }
+  }
+
+  /** The digits of a number such as 2.0 or 1e3, if it is whole and its size is below the limit. */
+  public static Optional<String> asInteger(String number, double limit) {
+    try {
+      BigDecimal exact = new BigDecimal(number).stripTrailingZeros();
+      return exact.scale() <= 0 && Math.abs(exact.doubleValue()) < limit
+          ? Optional.of(exact.toPlainString())
+          : Optional.empty();
+    } catch (NumberFormatException | ArithmeticException _) {
+      return Optional.empty();
     }
   }
 

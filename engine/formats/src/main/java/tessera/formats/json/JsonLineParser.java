@@ -1,6 +1,7 @@
 package tessera.formats.json;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static tessera.formats.expressions.Values.asInteger;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
@@ -349,8 +350,7 @@ final class JsonLineParser implements LineParser {
   /** A larger float may have lost digits. */
   private static boolean isWholeFloat(JsonParser json) throws IOException {
     return json.currentToken() == JsonToken.VALUE_NUMBER_FLOAT
-        && json.getDecimalValue().stripTrailingZeros().scale() <= 0
-        && Math.abs(json.getDoubleValue()) < 0x1p53;
+        && asInteger(json.getText(), 0x1p53).isPresent();
   }
 
   private void addRecords(byte[] lines, int start, int end, long position) {

@@ -15,6 +15,7 @@ import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
+import tessera.formats.records.TableCheck;
 import tessera.formats.records.ValueType;
 
 /** Passes the records of one split through a job's parser, and on to a visitor. */
@@ -24,6 +25,7 @@ class ParsingSink<T> implements RecordSink {
   private final Consumer<? super T> visitor;
   private RecordForm.Header header = new RecordForm.Header("", List.of());
   private boolean refusesOpenQuotes;
+  private boolean recordsMayLackLast;
 
   ParsingSink(Records.Source<T> source, Runnable beforeBatch, Consumer<? super T> visitor) {
     this.source = source;
@@ -65,6 +67,7 @@ class ParsingSink<T> implements RecordSink {
   @Override
   public Selection select(Schema schema) {
     List<Integer> columns = choose(schema);
+    recordsMayLackLast = source.optionalLast() && schema.format() == Schema.Format.JSON;
     refusesOpenQuotes =
         schema.format() == Schema.Format.TEXT
             && source.prose().equals(Optional.of(Records.Quotes.UNKNOWN));
@@ -103,12 +106,36 @@ class ParsingSink<T> implements RecordSink {
     if (!schema.hasNames()) {
       return IntStream.range(0, source.columns().size()).boxed().toList();
     }
-    if (source.columns().stream().anyMatch(name -> schema.find(name).isEmpty())) {
+    // A later line of JSON may still have it.
+    List<String> names =
+        mayLackLast(schema) && schema.format() != Schema.Format.JSON
+            ? allButLast()
+            : source.columns();
+    if (names.stream().anyMatch(name -> schema.find(name).isEmpty())) {
       throw new BadInputException(
           "%s: the job reads %s, but the file has %s; name others with --columns"
               .formatted(schema.location(), String.join(",", source.columns()), schema));
     }
-    return source.columns().stream().map(name -> schema.find(name).getAsInt()).toList();
+    return names.stream().map(name -> schema.find(name).getAsInt()).toList();
+  }
+
+  private List<String> allButLast() {
+    return source.columns().subList(0, source.columns().size() - 1);
+  }
+
+  boolean allows(TableCheck.Absence absence) {
+    return mayLackLast(absence.first()) && Collections.disjoint(absence.columns(), allButLast());
+  }
+
+  /** Any other column might be the last under another name. */
+  private boolean mayLackLast(Schema schema) {
+    return source.optionalLast()
+        && schema.find(source.columns().getLast()).stream().allMatch(schema::isAbsent)
+        && IntStream.range(0, schema.fields().size())
+            .allMatch(
+                column ->
+                    schema.isPandasIndex(column)
+                        || allButLast().stream().anyMatch(schema.nameOf(column)::equalsIgnoreCase));
   }
 
   private static int onlyTextColumn(Schema schema) {
@@ -126,8 +153,13 @@ class ParsingSink<T> implements RecordSink {
     beforeBatch.run();
     String file = header.file();
     List<String> names = header.names();
-    var fields = new BatchFields(file, names, batch, IntStream.range(0, names.size()).toArray());
+    int last = names.size() - 1;
+    var all = new BatchFields(file, names, batch, IntStream.rangeClosed(0, last).toArray());
+    var fewer = new BatchFields(file, names, batch, IntStream.range(0, last).toArray());
     for (int record = 0; record < batch.count(); record++) {
+      boolean leftOut =
+          recordsMayLackLast && batch.column(last).missing[record] && !batch.isNull(record, last);
+      BatchFields fields = leftOut ? fewer : all;
       fields.moveTo(record);
       T parsed;
       try {

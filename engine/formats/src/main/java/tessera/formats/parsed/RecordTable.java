@@ -111,7 +111,11 @@ public final class RecordTable<T> implements KernelInput {
     if (!files.files().rules().isEarlier()) {
       ParsingSink<T> sink = new ParsingSink<>(records.source(), () -> {}, _ -> {});
       FormatOption.requireUsed(input(), scan.splits(), split -> files.kindOf(split, sink));
-      TableCheck.requireColumns(files, scan.splits(), sink.namedColumns(), sink);
+      Optional<TableCheck.Absence> absence =
+          TableCheck.absent(files, scan.splits(), sink.namedColumns(), sink);
+      if (absence.isPresent() && !sink.allows(absence.get())) {
+        throw absence.get().refusal();
+      }
     }
     int[] partitions = scan.assignToPartitions(steps.placement());
     long contents = Scan.hashOfFiles(scan.splits());

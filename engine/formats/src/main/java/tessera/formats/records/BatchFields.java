@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.Fields;
+import tessera.formats.expressions.Values;
 
 /** One record of a batch, or one of its lists, as a job's code sees it. */
 public final class BatchFields implements Fields {
@@ -89,6 +90,20 @@ public final class BatchFields implements Fields {
     }
     String shown = values.numberAsText(at);
     return slice(column).set(shown.getBytes(StandardCharsets.US_ASCII), 0, shown.length());
+  }
+
+  @Override
+  public ByteSlice getId(int column) {
+    ByteSlice text = getBytes(column);
+    RecordBatch.Column values = valuesOf(column);
+    if (values.type != ValueType.REAL
+        && !(values.type == ValueType.TEXT && values.literal[indexOf(column)])) {
+      return text;
+    }
+    return Values.asInteger(
+            text.toString(), values.hasDecimals() ? Double.MAX_VALUE : (double) values.exactBelow)
+        .map(digits -> text.set(digits.getBytes(StandardCharsets.US_ASCII), 0, digits.length()))
+        .orElse(text);
   }
 
   private ByteSlice slice(int column) {

@@ -15,7 +15,13 @@ import tessera.core.input.Split;
 /** Looks at an input as one table, before it is loaded. */
 public final class TableCheck {
   /** Columns that no file has, and what the first file has instead. */
-  public record Absence(List<String> columns, Schema first) {}
+  public record Absence(List<String> columns, Schema first) {
+    public BadInputException refusal() {
+      return new BadInputException(
+          "%s: no file of the input has the column \"%s\"; this one has %s; choose among them with --columns"
+              .formatted(first.location(), columns.getFirst(), first));
+    }
+  }
 
   private TableCheck() {}
 
@@ -28,10 +34,7 @@ public final class TableCheck {
       throws IOException {
     Optional<Absence> absence = absent(files, splits, columns, reader);
     if (absence.isPresent()) {
-      Schema first = absence.get().first;
-      throw new BadInputException(
-          "%s: no file of the input has the column \"%s\"; this one has %s; choose among them with --columns"
-              .formatted(first.location(), absence.get().columns.getFirst(), first));
+      throw absence.get().refusal();
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,7 @@ import tessera.core.stage.Task;
 import tessera.formats.edges.Hindsight;
 import tessera.formats.expressions.RawBytes;
 import tessera.formats.expressions.Times;
+import tessera.formats.expressions.Untyped;
 import tessera.formats.expressions.Values;
 import tessera.formats.records.Printable;
 import tessera.internal.ByteSink;
@@ -46,6 +48,16 @@ public final class LatestRecords implements Hindsight.Versions {
   private static final byte REAL = 2;
   private static final byte TIME = 3;
   private static final byte TEXT = 4;
+
+  private static final Pattern HEXADECIMAL = Pattern.compile("\\p{XDigit}+");
+
+  /** Text that spells a number, but may be a hexadecimal code, as 9e10 may. */
+  private record Digits(String text, Number number) {
+    @Override
+    public String toString() {
+      return text;
+    }
+  }
 
   private final Sections output;
   private final int buckets;
@@ -129,7 +141,12 @@ public final class LatestRecords implements Hindsight.Versions {
         entry.writeInt(time.getNano());
       }
       case Object other -> {
-        byte[] text = RawBytes.of(other);
+        // With its sign, a number of JSON cannot pass for a code.
+        boolean unsigned =
+            other instanceof Untyped field
+                && field.isLiteral()
+                && Character.isDigit(field.text().charAt(0));
+        byte[] text = RawBytes.of(unsigned ? "+" + other : other);
         entry.write(TEXT);
         entry.writeInt(text.length);
         entry.write(text);
@@ -143,7 +160,11 @@ public final class LatestRecords implements Hindsight.Versions {
       case WHOLE -> entry.getLong();
       case REAL -> entry.getDouble();
       case TIME -> Instant.ofEpochSecond(entry.getLong(), entry.getInt());
-      default -> Values.guess(readText(entry));
+      default -> {
+        String text = readText(entry);
+        Object value = Values.guess(text);
+        yield value instanceof Number number ? new Digits(text, number) : value;
+      }
     };
   }
 
@@ -270,13 +291,41 @@ public final class LatestRecords implements Hindsight.Versions {
           "--latest-by: one source has the values \"%s\" and \"%s\", whose order is not clear; write times as 2027-01-31 23:59:00+01:00"
               .formatted(Printable.of(a), Printable.of(b)));
     }
+    if (areCodes(one, other)) {
+      int order = Integer.signum(one.toString().compareToIgnoreCase(other.toString()));
+      if (one instanceof Digits a
+          && other instanceof Digits b
+          && Integer.signum(Values.compare(a.number, b.number)) != order) {
+        throw new BadInputException(
+            "--latest-by: one source has the values %s and %s, whose order is not clear; write numbers without exponents, and hexadecimal codes with 0x"
+                .formatted(a, b));
+      }
+      return order < 0;
+    }
     try {
-      return Values.compare(one, other) < 0;
+      return Values.compare(valueOf(one), valueOf(other)) < 0;
     } catch (BadRecordException _) {
       throw new BadInputException(
           "--latest-by: one source has the values \"%s\" and \"%s\", which cannot be compared; --where can leave out those of one kind"
               .formatted(Printable.of(one.toString()), Printable.of(other.toString())));
     }
+  }
+
+  private static Object valueOf(Object version) {
+    return version instanceof Digits digits ? digits.number : version;
+  }
+
+  /** Whether they may be hexadecimal codes of one length, though one looks like a number. */
+  private static boolean areCodes(Object one, Object other) {
+    return (one instanceof Digits || other instanceof Digits)
+        && one.toString().length() == other.toString().length()
+        && mayBeCode(one)
+        && mayBeCode(other);
+  }
+
+  private static boolean mayBeCode(Object version) {
+    return (version instanceof Digits || version instanceof String)
+        && HEXADECIMAL.matcher(version.toString()).matches();
   }
 
   /** For {@link Hindsight#superseded}, from an input that is the buckets' stage. */

@@ -39,9 +39,9 @@ final class NameScan implements Numbering.Source {
   }
 
   /**
-   * @param normal whether the saved names are, so that the others must be normalized too
+   * @param saved the form of the saved names, if there are any
    */
-  private record Command(RunSizes sizes, boolean normal) {}
+  private record Command(RunSizes sizes, Optional<NameForm> saved) {}
 
   private final Stages stages;
   private final String kind;
@@ -75,7 +75,8 @@ final class NameScan implements Numbering.Source {
     this.rules = rules;
     location = command.location();
     RunSizes sizes = RunSizes.decide(stages);
-    scanCommand = Wire.encode(Command.class, new Command(sizes, saved.form() == NameForm.NORMAL));
+    Optional<NameForm> form = Optional.of(saved.form()).filter(_ -> !saved.blocks().isEmpty());
+    scanCommand = Wire.encode(Command.class, new Command(sizes, form));
     recorded = before.isPresent() ? before.get() : readFirst(saved);
     if (recorded.savedNames != saved.fingerprint()) {
       throw Scan.changed(location);
@@ -88,20 +89,20 @@ final class NameScan implements Numbering.Source {
    * On a worker: defines the stage.
    *
    * @param numbered whether the parser gives {@link SortKeys#numbered} keys
-   * @param parsers is told whether the saved names are {@linkplain NameForm#NORMAL normal}
+   * @param parsers is told the form of the saved names, if there are any
    */
   static void define(
       StageRunner runner,
       String kind,
       boolean weighted,
       boolean numbered,
-      BiFunction<Placement.Machine, Boolean, Parser> parsers) {
+      BiFunction<Placement.Machine, Optional<NameForm>, Parser> parsers) {
     runner.define(
         kind,
         (command, machine) -> {
           Command given = Wire.decode(Command.class, command);
           RunSizes sizes = given.sizes;
-          Parser parser = parsers.apply(machine, given.normal);
+          Parser parser = parsers.apply(machine, given.saved);
           Queue<Chunk> idle = new ConcurrentLinkedQueue<>();
           Function<Task, ScanStage.Reader> readers =
               task -> {

@@ -26,6 +26,7 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
+import tessera.graph.input.NameForm;
 import tessera.graph.load.FileRows;
 import tessera.graph.load.FirstPass;
 import tessera.graph.load.GraphFiles;
@@ -35,6 +36,7 @@ import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowOutput;
 import tessera.graph.rows.RowWriter;
+import tessera.graph.rows.StoredBlock;
 import tessera.graph.values.ListedIds;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
@@ -93,17 +95,30 @@ final class NamedRows {
         read,
         input.weighted(),
         false,
-        (machine, normal) -> {
+        (machine, saved) -> {
+          boolean normal = saved.equals(Optional.of(NameForm.NORMAL));
+          // Its pages are then spelt as they were written, and those of its changes in normal form.
+          boolean mixed =
+              saved.equals(Optional.of(NameForm.AS_WRITTEN))
+                  && input.edgeOptions().links().reading().normalize();
           FirstPass first =
               normal ? normalizingPass() : new FirstPass(input, files, /* textIds= */ true);
           return new NameScan.Parser() {
             @Override
             public SplitRead.Outcome read(SplitRead split, ChunkWriter writer, Task task)
                 throws IOException {
-              return outcomeOf(
+              ReadSummary summary =
                   GraphFiles.isRedirects(split.input())
                       ? first.checkRedirects(split.split())
-                      : parse(split, first.readerOf(task, split, machine), writer, task.thread()));
+                      : parse(split, first.readerOf(task, split, machine), writer, task.thread());
+              if (mixed && GraphFiles.precedenceOf(split.input()) == StoredBlock.REMOVAL) {
+                ReadSummary asWritten =
+                    parse(split, files.reader().ofLists(), writer, task.thread());
+                if (asWritten.checksum() != summary.checksum()) {
+                  throw Scan.changed(split.split().location());
+                }
+              }
+              return outcomeOf(summary);
             }
 
             @Override

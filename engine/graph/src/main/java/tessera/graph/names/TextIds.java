@@ -107,6 +107,11 @@ public final class TextIds implements VertexIds, Import.Names {
   }
 
   @Override
+  public boolean areNamedNumbers() {
+    return dictionary.layout.numbered();
+  }
+
+  @Override
   public void prefetch(long[] vertices, int count) {
     run.checkRunning();
     speller.prefetch(vertices, count);
