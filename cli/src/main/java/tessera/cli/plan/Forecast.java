@@ -1,14 +1,15 @@
 package tessera.cli.plan;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Keys;
-import tessera.api.ObjectTable;
 import tessera.api.Table;
 import tessera.cli.command.Numbers;
 import tessera.core.coordinator.assignment.Assignment;
@@ -17,6 +18,7 @@ import tessera.core.job.Declarations;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.InputProvider;
 import tessera.core.spi.FileStore;
+import tessera.core.table.primitive.RowFormat;
 import tessera.formats.vectors.Reserved;
 
 /**
@@ -24,7 +26,7 @@ import tessera.formats.vectors.Reserved;
  * dense over them: the very bytes that {@link MemoryCheck} asks for in a run.
  *
  * @param counts of the first input of each kind, under the names that the {@code loaded} event uses
- * @param uncounted the tables whose size depends on what kernels do
+ * @param uncounted the tables and values whose size depends on what kernels do
  */
 record Forecast(
     Map<String, Long> counts,
@@ -42,10 +44,12 @@ record Forecast(
     long tableBytes = 0;
     long diskBytes = 0;
     long undividedBytes = 0;
+    List<Keys> counted = new ArrayList<>();
     for (Input<?> input : job.allInputs()) {
       for (InputProvider provider : InputProvider.installed()) {
         Optional<InputEstimate> estimate = provider.estimate(input, files);
         if (estimate.isPresent()) {
+          counted.add(new Keys.Dense(input));
           estimate.get().counts().forEach(counts::putIfAbsent);
           tableBytes += MemoryCheck.bytesFor(estimate.get().keys(), job.denseBytesPerKey(input));
           tableBytes += estimate.get().reservedBytes();
@@ -56,10 +60,7 @@ record Forecast(
     }
     Reserved reserved = Reserved.by(job.allInputs(), files);
     // A job that reserves memory has counted its tables itself.
-    List<String> uncounted =
-        !reserved.parts().isEmpty()
-            ? List.of()
-            : job.allTables().stream().filter(table -> !isDense(table)).map(Table::name).toList();
+    List<String> uncounted = !reserved.parts().isEmpty() ? List.of() : uncountedIn(job, counted);
     return new Forecast(
         counts,
         tableBytes + reserved.partitioned(),
@@ -105,7 +106,11 @@ record Forecast(
     return fewest + Math.ceilDiv(fewest, Assignment.partitionsPerWorker(fewest)) + 1;
   }
 
-  private static boolean isDense(Table table) {
-    return table.keys() instanceof Keys.Dense && !(table instanceof ObjectTable<?, ?>);
+  private static List<String> uncountedIn(Declarations job, List<Keys> counted) {
+    Stream<String> tables =
+        job.allTables().stream()
+            .filter(table -> !counted.contains(table.keys()) || RowFormat.of(table).isEmpty())
+            .map(Table::name);
+    return Stream.concat(tables, job.heapValues().stream()).toList();
   }
 }

@@ -28,6 +28,7 @@ import tessera.protocol.JobSpec;
  * What a job declared. A handle's index is its place in the list of its kind.
  *
  * @param allOutputs the main output and then the named ones, or none
+ * @param heapValues the names of the broadcasts, replicas and derived values
  */
 public record Declarations(
     Program program,
@@ -41,6 +42,7 @@ public record Declarations(
     List<Kernel<?>> allKernels,
     List<Service<?, ?>> allServices,
     List<Output> allOutputs,
+    List<String> heapValues,
     Optional<Published> published,
     Optional<Keeping> keeping) {
   /**

@@ -12,6 +12,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collector;
+import java.util.stream.Stream;
 import tessera.api.Aggregate;
 import tessera.api.BadInputException;
 import tessera.api.Broadcast;
@@ -114,6 +115,12 @@ final class Declarer implements Tables {
         kernels,
         services,
         outputs,
+        Stream.of(
+                broadcasts.stream().map(Broadcast::name),
+                replicas.stream().map(Replica::name),
+                derived.stream().map(Derived::name))
+            .flatMap(names -> names)
+            .toList(),
         published,
         keeping);
   }

@@ -1,6 +1,7 @@
 package tessera.graph.estimate;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,8 +14,11 @@ import tessera.core.kernel.InputEstimate;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeReader;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.records.RecordFiles;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.graph.load.GraphFiles;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.SavedGraph;
 
@@ -45,21 +49,58 @@ public final class GraphEstimate {
       return new Size(saved.get().vertices(), saved.get().edges(), true, saved.get().hasNames());
     }
     EdgeReader reader = Storage.links(files, input.edgeOptions());
-    List<Split> splits = reader.split(input.files(), SPLIT_BYTES);
-    List<Excerpt> excerpts = Excerpt.sample(reader, splits, input.ids());
+    return sample(reader, reader.split(input.files(), SPLIT_BYTES), input.ids())
+        .orElseThrow(() -> new BadInputException(input.location() + ": holds no links"));
+  }
+
+  /**
+   * No sample shows which ids two inputs share. Those of the changes are all taken to be new, and a
+   * list of vertices to include those of the edges.
+   */
+  private static Size withOtherFiles(Size base, GraphInput input, FileStore files)
+      throws IOException {
+    if (input.vertexFiles().isEmpty() && input.changes().paths().isEmpty()) {
+      return base;
+    }
+    EdgeReader reader = Storage.links(files, input.edgeOptions());
+    List<List<Split>> inputs = GraphFiles.of(input, reader, files).split(SPLIT_BYTES);
+    List<Split> changes = new ArrayList<>();
+    long vertices = base.vertices;
+    for (int each = 0; each < inputs.size(); each++) {
+      Columns columns = GraphFiles.columnsOf(each, Columns.LINKS);
+      if (columns == Columns.VERTICES) {
+        long listed =
+            new RecordFiles(files).estimateRecords(inputs.get(each), _ -> Optional.empty());
+        vertices = Math.max(vertices, listed);
+      } else if (columns.areEdges() && GraphFiles.precedenceOf(each) > 0) {
+        changes.addAll(inputs.get(each));
+      }
+    }
+    Optional<Size> added = sample(reader, changes, base.named ? GraphInput.Ids.TEXT : input.ids());
+    return new Size(
+        vertices + added.map(Size::vertices).orElse(0L),
+        base.lines + added.map(Size::lines).orElse(0L),
+        base.grouped,
+        base.named);
+  }
+
+  /** Empty if the splits hold no links. */
+  private static Optional<Size> sample(EdgeReader reader, List<Split> splits, GraphInput.Ids ids)
+      throws IOException {
+    List<Excerpt> excerpts = Excerpt.sample(reader, splits, ids);
     long sampled = excerpts.stream().mapToLong(each -> each.sources().length).sum();
     if (sampled == 0) {
-      throw new BadInputException(input.location() + ": holds no links");
+      return Optional.empty();
     }
     long edges = Math.max(reader.estimateLinks(splits), sampled);
     boolean grouped = excerpts.stream().mapToLong(Excerpt::repeats).sum() >= sampled / 3;
     long vertices = Math.round(vertices(excerpts, (double) edges / sampled, grouped));
-    return new Size(vertices, edges, grouped, input.ids() == GraphInput.Ids.TEXT);
+    return Optional.of(new Size(vertices, edges, grouped, ids == GraphInput.Ids.TEXT));
   }
 
   public static InputEstimate of(GraphInput input, Graph.Reservation reserved, FileStore files)
       throws IOException {
-    Size size = measure(input, files);
+    Size size = withOtherFiles(measure(input, files), input, files);
     long edges = input.undirected() ? 2 * size.lines : size.lines;
     int edgeBytes = size.grouped && !input.undirected() ? GROUPED_EDGE_BYTES : SHUFFLED_EDGE_BYTES;
     int nameBytes = size.named ? (size.grouped ? 10 : 45) : 0;
