@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import tessera.api.Derived;
 import tessera.api.Input;
@@ -48,6 +49,7 @@ public final class RoundRunner {
   final int[] partitions;
 
   final OwnedTables tables;
+  private final TableSizes sizes;
 
   /** By index. */
   final List<KernelInput.Views> inputs;
@@ -112,6 +114,10 @@ public final class RoundRunner {
     this.published = published;
     partitions = placement.partitionsOf(worker);
     tables = new OwnedTables(job.allTables(), placement, worker, this::keysOf, kept);
+    sizes =
+        new TableSizes(
+            tables.all().stream().<IntToLongFunction>map(table -> table::bytes).toList(),
+            partitions);
     inputs = loaded.stream().map(input -> input.attach(tables, placement, worker)).toList();
     threadContexts =
         IntStream.range(0, placement.machines().get(worker).threads())
@@ -250,15 +256,14 @@ public final class RoundRunner {
     return taken;
   }
 
-  /** The bytes that each table holds here, roughly, by name. Callable from any thread. */
+  /** The bytes that each table holds here, roughly, by name. Runs on the event loop. */
   public Map<String, Long> bytes() {
     Map<String, Long> bytes = new LinkedHashMap<>();
+    sizes.refresh();
     for (OwnedTable<?> table : tables.all()) {
-      long total = threadContexts.stream().mapToLong(thread -> thread.bytes(table.index())).sum();
-      for (int partition : partitions) {
-        total += table.bytes(partition);
-      }
-      bytes.put(table.name(), total);
+      long inThreads =
+          threadContexts.stream().mapToLong(thread -> thread.bytes(table.index())).sum();
+      bytes.put(table.name(), inThreads + sizes.bytesOf(table.index()));
     }
     for (Input<?> input : job.allInputs()) {
       Optional<PreparedExchange> exchange = inputs.get(input.index()).exchange();
