@@ -28,7 +28,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
-- With 15 tables of 32,768 partitions, a checkpoint takes 11 to 19 s on a busy machine, against 8 to 9 at 11a52d1d. Each report of progress adds up the bytes of all partitions.
 - With an untrained package on an overloaded machine, `job-that-fits-fails-for-a-neighbours-garbage` timed out. It then held once with a trained one. The cause was not found.
 - A restore whose leader lacked the mount ran for 40 s despite `--timeout 15`. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - A package without start-up caches failed an import of URLs at `--memory 300m`, and stalled a job with a fault at 160m. With the caches, executors peak at 320 MiB, against 294 in 05501d78. The cause is unknown.

@@ -52,7 +52,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 42 | Two `yarn up` commands both pass without hard links; `renew` cannot replace damaged credentials | Fixed: [entry](../bugs/credentials/two-yarn-ups-delete-keys.md), `ApplicationFileTest`, `CredentialsTest` |
 | 43 | `import --graph` without room never ends | Fixed, in the simulator: [entry](../bugs/copies/full-disks-hold-a-result-for-half-an-hour.md), `KeptGraphFaultsTest.changeForWhichDisksLackRoomSaysSoAndLeavesTheOldGraph` |
 | 44 | A full disk leaves out the wrong worker | Fixed: `FullHoldersTest.workerIsLeftOutOnlyForItsOwnDisk` |
-| 45 | A changed graph takes more room than a fresh one | No time. It costs only room; [a trial](../measurements/trials-that-did-not-land.md) traced most of it to an uncompressed dictionary |
+| 45 | A changed graph takes more room than a fresh one | Not reproduced: 10M links took 85.7 MB, and 84.6 to 84.7 after each of three runs of `import --graph`. A small heap gave 76.5. By reading, spare heap leaves the dictionary uncompressed, but only if all workers are on one machine. No time for replaced columns |
 | 46 | The benchmark `parts` reached its limit | Not reproduced: `night parts` ended at 10M links on three cores. 500M was not run, so a slowdown is not ruled out |
 | 47 | Finished parts are no progress | Fixed: [entry](../bugs/job-fate/finished-parts-are-no-progress.md), `OutputFaultsTest` |
 | 48 | PageRank does not end under a kill every T/10 | Open: see 121 |
@@ -68,15 +68,15 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 58 | Two races fail a job for a lost mount | Fixed for the commit, by reading: [entry](../bugs/output/short-outage-fails-a-commit.md). No time for the driver's check |
 | 59 | A restore outlasts its timeout without a mount | No time |
 | 60 | Input that neither client nor leader sees is refused | No bug, by reading: nothing shows that it exists, and the refusal names the path |
-| 61 | A job fails for another's memory | Not reproduced: heaps are no longer lent (by reading), and `circle-of-loans-fails-a-lender` held once with three jobs that do not fit together. The sizes of the lead were not run |
-| 62 | An untrained package fails in small budgets | No time |
+| 61 | A job fails for another's memory | Not reproduced. On a worker of 2 GiB, jobs that kept 1,400 and 1,500 MiB each finished once beside two that kept 100 |
+| 62 | An untrained package fails in small budgets | Not reproduced. Such a package imported 10M links with URLs at `--memory 300m`. With heaps of 160m, PageRank recovered from a killed executor in each of three runs |
 | 63 | A leak is taken for absent workers | No bug, by reading: nothing can tell the two apart until the room is back. The job says what it waits for, and fails if it then runs out again |
-| 64 | `plan` does not count all memory | No time |
+| 64 | `plan` does not count all memory | [Fixed](../bugs/memory/plan-leaves-out-memory.md) for `--changes` and `--vertices`, and it names what it cannot count: `ForecastTest`. No time for the memory of `--distinct`, or of hashed ids in very few partitions |
 | 65 | Renumbering beyond the heap all but hangs | Fixed by [a join on disk](../bugs/memory/renumbering-beyond-the-heap-all-but-hangs.md): `StepFunctionTest` |
 | 66 | A job fails at its end for a large row or an unwritable id | Open: `InlinksTest.longSourcesDoNotFailThePublishingAtTheEnd` for a row over 4 MiB. No fix was tried. [Fixed](../bugs/output/saved-id-fails-the-job-at-its-output.md) for ids: `UnwritableIdsTest` |
 | 67 | A version lost with its store holds up a drain | Fixed: [entry](../bugs/copies/drain-waits-for-a-version-that-the-store-lost.md), `TableVersionsTest.drainDoesNotWaitForAVersionThatTheStoreHasLostToo` |
 | 68 | StormCrawler stalls when its gateway dies | No bug of Tessera's, by reading the manual's account: that client opens no new stream after an error, and no server can keep a dead process's stream. No acknowledged URL is lost. Not run on Storm |
-| 69 | Three tests failed once | Fixed for `crashesWithProgressBetweenThemNeverFailAJob`, most likely by eb0e8ed4: a rare slow start left no progress between two crashes. Seeds 100 to 160 pass. No time for the time-out of `job-that-fits-fails-for-a-neighbours-garbage`. `slow-disk-cancels-slow-crawlers-call` was [a bug](../bugs/frontier/busy-machine-cancels-slow-crawlers-call.md), now fixed |
+| 69 | Three tests failed once | Fixed for `crashesWithProgressBetweenThemNeverFailAJob`, most likely by eb0e8ed4: a rare slow start left no progress between two crashes. Seeds 100 to 160 pass. The time-out of `job-that-fits-fails-for-a-neighbours-garbage` was not reproduced: untrained, on three shared cores, it held in each of three runs, in 20 to 27 s of its 240. `slow-disk-cancels-slow-crawlers-call` was [a bug](../bugs/frontier/busy-machine-cancels-slow-crawlers-call.md), now fixed |
 | 70 | The test of the back-off depends on its seed | Fixed: [entry](../bugs/job-fate/test-of-back-off-depends-on-its-seed.md), `OverloadTest` |
 | 71 | Silent DataNodes, and WebHDFS without failover | Fixed for WebHDFS, on a fake server. Four silent DataNodes fail a write by design; the silent NameNode was not run at size |
 | 72 | `kcore` and `walks` never finished at 200M links | Not reproduced: on 200M `web` links, three cores and 10 GB, `kcore` took 84 s, and one walk of length 10 from each page 24 s. The answers were not checked |
@@ -137,7 +137,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 127 | The ensemble's soak ended without a write | Fixed in the test, which struck while members still started: [entry](../bugs/controller-disks/soak-strikes-while-members-still-start.md). Five that never formed were not reproduced |
 | 128 | Unexplained events at 17.5B links | No time: it needs that size |
 | 129 | A new leader forgets failed attempts | Fixed: [entry](../bugs/job-fate/new-leader-forgets-failed-attempts.md), `JobFateTest` |
-| 130 | Checkpoints of 32,768 partitions are slow | No time: it needs speed work |
+| 130 | Checkpoints of 32,768 partitions are slow | [Fixed](../bugs/memory/progress-reports-measure-every-partition.md) for the one quadratic part that was found: `TableSizesTest` |
 | 131 | CI ran 11 fixed cases | Fixed: CI runs those in `in-ci.txt`, over 110 |
 | 132 | Five voters are only partly modelled | No time for a third epoch or growing. The run with one crash was repeated on the present model, and holds in 79.1M states |
 | 133 | Two fixes had no test | Fixed: `JobProcessesTest.jobThatFitsNoHeapFailsOnUnlikeWorkersToo`, `LimitsTest.setsOfSeedsReserveRoomForTheRowOfEachPage`, both seen to fail without their fixes |
