@@ -22,7 +22,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - Spark's times in ORC may be in its JVM's zone.
-- **Seen:** on a busy machine the scenario `steadily_slow_worker` never named its slow worker. `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. Neither cause is known.
+- **Seen:** `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. The cause is not known.
 - A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
@@ -38,7 +38,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 ## Progress
 
 - **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/705956eb-nights.md), even of its own, where idle timers and cold JVMs take most of the time. Slower timers [help, but not enough](../verification/faults/results/33b22c0c.md).
-  The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same, as does one that [f0d84057](../verification/faults/results/f0d84057.md) missed. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s; that has not been run again.
+  The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same, as does one that [f0d84057](../verification/faults/results/f0d84057.md) missed. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s. [The simulator does not show that](measurements/stalls-in-the-simulator.md), and it has not been run again on machines.
 
 ## The simulator
 

@@ -56,10 +56,10 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 46 | The benchmark `parts` reached its limit | Not reproduced: `night parts` ended at 10M links on three cores. 500M was not run, so a slowdown is not ruled out |
 | 47 | Finished parts are no progress | Fixed: [entry](../bugs/job-fate/finished-parts-are-no-progress.md), `OutputFaultsTest` |
 | 48 | PageRank does not end under a kill every T/10 | Open: see 121 |
-| 49 | A serving job on 132 machines saved nothing for 169 s | No time: it needs that many machines |
+| 49 | A serving job on 132 machines saved nothing for 169 s | Did not show [on 132 simulated workers](stalls-in-the-simulator.md): 15 s at most. Not run on machines |
 | 50 | Recoveries take minutes on overloaded machines | Open: the scenario `nights_under_load` on three cores, which was not run again |
-| 51 | Two runs missed `progress` | No time |
-| 52 | A serving job saved nothing for 56 s | No time |
+| 51 | Two runs missed `progress` | Did not show [in the simulator](stalls-in-the-simulator.md), except on starved processors. Not run again on real processes |
+| 52 | A serving job saved nothing for 56 s | Did not show [in the simulator](stalls-in-the-simulator.md): 7 s at most. Not run again on real processes |
 | 53 | 35 s without a save after a cut | Fixed: [entry](../bugs/job-fate/cut-off-worker-stops-saving-for-35-seconds.md), `ServingAfterCutsTest` |
 | 54 | Publishing on three workers waits for a full disk | Open: `publishing-waits-for-a-left-out-full-disk`. It now fails after 150 s; [no fix keeps both promises](../bugs/copies/publishing-waits-for-a-left-out-full-disk.md) |
 | 55 | A job whose own disks all fail saves nothing | Fixed, in the simulator: [entry](../bugs/copies/members-disks-all-fail.md), `CopiesTest.jobWhoseMembersDisksAreAllFullSavesOnOtherWorkers` |

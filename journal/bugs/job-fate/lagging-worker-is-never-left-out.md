@@ -19,4 +19,7 @@ As before, the worker is left out only once waiting for it has cost as much as a
 But `SlowMachinesTest.clusterThatIsSlowEverywhereLosesNobody` then failed, since it asks that a worker be kept at 2.0 times. No margin satisfies both, so that change was undone.
 `RecordedSamplesTest.stoppedWorkerIsNamedOnTwoCores` replays such a run, and is expected to fail.
 
+The scenario can also fail on a busy machine, as it did on five cores at a load of about 150. The healthy workers got 13 to 55% of the time that they asked for, and the slow one about half of that, which is near the margin.
+The job gave it a smaller share, and then never waited for it as long as a move would cost. One run of 0.2.0 held. But the samples of both runs get the same verdicts from both builds: the worker is named if reloading is free, and not if it takes 0.6 s or more.
+
 **The cost.** A machine that is steadily short of processor time is left out sooner. That costs a move, and no rollback. No result was affected.

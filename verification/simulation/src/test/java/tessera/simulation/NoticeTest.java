@@ -3,6 +3,7 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,12 +20,15 @@ import tessera.api.ServedTable;
 import tessera.api.TableRequest;
 import tessera.api.Tables;
 import tessera.core.worker.Departure;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
 import tessera.protocol.Message.HandOver;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
+import tessera.testkit.world.Observer;
 
 /** Workers that are told that they are about to be taken away. */
 class NoticeTest extends CountingCluster {
@@ -131,6 +135,34 @@ class NoticeTest extends CountingCluster {
 
     await(() -> exits.size() == WORKERS);
     assertThat(exits).containsOnly(new Departure("no leader answers", HandOver.PENDING));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 25})
+  void workerThatIsCutOffDoesNotTrustAnOldWordThatOthersHaveCopies(int graceSeconds) {
+    awaitRound(submit(counting(2)), 5);
+    Machine leaver = holders().getFirst();
+    List<HandOver> told = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Machine to, ByteBuffer frame) {
+            if (Frames.decode(frame.duplicate()).message() instanceof Message.Directive directive) {
+              told.add(directive.handOver());
+            }
+          }
+        });
+    cluster.giveNotice(leaver, Duration.ofSeconds(graceSeconds), exits::add);
+    await(() -> told.contains(HandOver.COPIED));
+    world.eventQueue().runFor(SECOND / 20);
+
+    var _ = world.cut((from, to) -> from.equals(leaver) != to.equals(leaver));
+    cluster.workers().stream()
+        .filter(each -> !each.equals(leaver))
+        .forEach(CountingCluster::takeAway);
+
+    await(() -> !exits.isEmpty());
+    assertThat(exits).extracting(Departure::handOver).containsOnly(HandOver.PENDING);
   }
 
   @Test

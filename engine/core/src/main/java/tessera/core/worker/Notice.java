@@ -22,13 +22,22 @@ final class Notice {
   /** Longer than a change of leader takes. Without a leader nothing can be handed over. */
   private static final int LEADERLESS_TICKS = 8 * Ticks.PER_SECOND;
 
+  /** The leader repeats its verdict with each heartbeat. An older one may have been withdrawn. */
+  private static final Duration VERDICT_LIFETIME = Duration.ofSeconds(3);
+
+  private final Scheduler scheduler;
+  private long verdictNanos;
   private Consumer<Departure> exit = _ -> {};
   private Optional<Long> graceMillis = Optional.empty();
   private HandOver handOver = HandOver.PENDING;
   private int ticksWithoutLeader = LEADERLESS_TICKS;
 
+  Notice(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
   /** {@code exit} is told once why the process should end now. */
-  void give(Scheduler scheduler, Duration grace, Consumer<Departure> exit) {
+  void give(Duration grace, Consumer<Departure> exit) {
     if (graceMillis.isEmpty()) {
       graceMillis = Optional.of(grace.toMillis());
       this.exit = exit;
@@ -44,6 +53,7 @@ final class Notice {
   void follow(Message.Directive directive) {
     ticksWithoutLeader = 0;
     handOver = directive.handOver();
+    verdictNanos = scheduler.nowNanos();
     if (handOver == HandOver.RELEASED) {
       leave("it has handed over its work and its copies");
     }
@@ -59,6 +69,7 @@ final class Notice {
   private void leave(String why) {
     Consumer<Departure> once = exit;
     exit = _ -> {};
-    once.accept(new Departure(why, handOver));
+    boolean fresh = scheduler.nowNanos() - verdictNanos < VERDICT_LIFETIME.toNanos();
+    once.accept(new Departure(why, fresh ? handOver : HandOver.PENDING));
   }
 }

@@ -44,11 +44,12 @@ public final class WorkerNode {
   private final Executors executors;
   private final HeartbeatSender heartbeats;
   private final HeartbeatRelay heartbeatRelay;
-  private final Notice notice = new Notice();
+  private final Notice notice;
   private long beats;
 
   public WorkerNode(Environment environment, Launcher launcher, WorkerSettings settings) {
     this.environment = environment;
+    notice = new Notice(environment.scheduler());
     this.settings = settings;
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
 
@@ -84,7 +85,7 @@ public final class WorkerNode {
 
   /** Hands over what it can within the grace, and then tells {@code exit} why it should end. */
   public void leave(Duration grace, Consumer<Departure> exit) {
-    notice.give(environment.scheduler(), grace, exit);
+    notice.give(grace, exit);
   }
 
   private void tick() {
