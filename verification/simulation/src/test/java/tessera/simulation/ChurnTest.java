@@ -7,10 +7,8 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -61,25 +59,6 @@ class ChurnTest {
 
     assertThat(deaths).isEqualTo(DEATHS);
     assertThat(linesOf(ending)).isEqualTo(linesOf(run(ids, 3, _ -> {})));
-  }
-
-  @Test
-  void lostPartitionsAreStillSpreadWidelyAfterManyDeaths() {
-    run("numbers", 3, stage -> killInEachRecovery(stage.cluster(), () -> {}));
-
-    assertThat(plans).hasSizeGreaterThan(DEATHS);
-    for (int epoch = 3; epoch <= DEATHS; epoch++) {
-      Map<String, Integer> adopted = new HashMap<>();
-      for (int partition = 0; partition < PARTITIONS; partition++) {
-        if (!ownerOf(partition, epoch).equals(ownerOf(partition, epoch - 1))) {
-          adopted.merge(ownerOf(partition, epoch), 1, Integer::sum);
-        }
-      }
-      int lost = adopted.values().stream().mapToInt(each -> each).sum();
-      assertThat(adopted)
-          .as("epoch %d", epoch)
-          .hasSizeGreaterThanOrEqualTo(Math.min(lost, WORKERS / 2));
-    }
   }
 
   @Test

@@ -483,13 +483,8 @@ public final class JobHealth {
     return ledger.namedSince(begunTick).stream().map(Finding::worker).toList();
   }
 
+  /** A job without a budget shares its workers' memory with the other jobs. */
   private boolean fitsOn(List<Member> workers) {
-    return peakTableBytes()
-        <= MAX_MEMORY_SHARE * workers.stream().mapToLong(this::heapBytesOf).sum();
-  }
-
-  /** A job without a budget shares its workers' memory with the other jobs, and counts theirs. */
-  public long peakTableBytes() {
     long tableBytes =
         failureDetector.workers().stream()
             .flatMap(failureDetector::jobsOn)
@@ -497,7 +492,7 @@ public final class JobHealth {
             .mapToLong(Message.JobProgress::mutableBytes)
             .sum();
     peakTableBytes = Math.max(peakTableBytes, tableBytes);
-    return peakTableBytes;
+    return peakTableBytes <= MAX_MEMORY_SHARE * workers.stream().mapToLong(this::heapBytesOf).sum();
   }
 
   /** The heap of the job's executor on a worker. */

@@ -34,8 +34,8 @@ public final class Assignment {
 
   private static final int LARGE_CLUSTER = 256;
 
-  /** In shares: for its memory's sake, a worker with so much is usually given no lost partition. */
-  public static final double MAX_SHARE = 1.25;
+  /** In shares: for its memory's sake, a worker with so much is given no lost partition. */
+  private static final double MAX_SHARE = 1.25;
 
   private Assignment() {}
 
@@ -55,15 +55,13 @@ public final class Assignment {
    * @param before who would own each partition if all of them were members
    * @param members in rank order
    * @param even whether a first load gives all members the same share
-   * @param maxShare see {@link #MAX_SHARE}
    */
   public static Owners of(
       JobMetadata metadata,
       Optional<Owners> before,
       List<Member> members,
       boolean even,
-      ToDoubleFunction<Member> pace,
-      double maxShare) {
+      ToDoubleFunction<Member> pace) {
     if (before.isEmpty()) {
       return first(members, requestedPartitions(metadata, members));
     } else if (metadata.inputs.get().isEmpty()) {
@@ -73,8 +71,7 @@ public final class Assignment {
         before.get(),
         members,
         pace,
-        sizes(metadata.inputs.get().get(), before.get().owners().length),
-        maxShare);
+        sizes(metadata.inputs.get().get(), before.get().owners().length));
   }
 
   /**
@@ -185,13 +182,9 @@ public final class Assignment {
    * @param sizes how much work each partition is; none is 0
    */
   static Owners next(
-      Owners before,
-      List<Member> members,
-      ToDoubleFunction<Member> pace,
-      double[] sizes,
-      double maxShare) {
+      Owners before, List<Member> members, ToDoubleFunction<Member> pace, double[] sizes) {
     int[] owners = survivingOwners(before, members);
-    placeOrphans(owners, sizes, members.stream().mapToDouble(pace).toArray(), maxShare);
+    placeOrphans(owners, sizes, members.stream().mapToDouble(pace).toArray());
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
@@ -231,7 +224,7 @@ public final class Assignment {
    *
    * @param paces how long each worker takes over one of its partitions, where 1 is usual
    */
-  private static void placeOrphans(int[] owners, double[] sizes, double[] paces, double maxShare) {
+  private static void placeOrphans(int[] owners, double[] sizes, double[] paces) {
     int workers = paces.length;
     double[] loads = new double[workers];
     int[] counts = new int[workers];
@@ -254,7 +247,7 @@ public final class Assignment {
     orphans.sort(Comparator.comparingDouble(partition -> -sizes[partition]));
     for (int partition : orphans) {
       Comparator<Integer> bestFirst =
-          Comparator.comparing((Integer w) -> loads[w] >= maxShare * all * usual[w] / allUsual)
+          Comparator.comparing((Integer w) -> loads[w] >= MAX_SHARE * all * usual[w] / allUsual)
               .thenComparingInt(w -> taken[w] + (counts[w] == 0 ? 1 : 0))
               .thenComparingDouble(w -> (loads[w] + sizes[partition]) * (paces[w] / usual[w]))
               .thenComparing(Comparator.reverseOrder());

@@ -55,10 +55,10 @@ final class Balancer {
   private static final double REBUILT_BEYOND = 1.0 / 3;
 
   /** However fast a worker is, it gets at most so many even shares, for its disk's sake. */
-  static final double MAX_SHARES = 2.5;
+  private static final double MAX_SHARES = 2.5;
 
   /** No more of a worker's room is filled with tables, since the load needs some too. */
-  static final double MAX_ROOM = 0.5;
+  private static final double MAX_ROOM = 0.5;
 
   /**
    * Some consecutive rounds.

@@ -154,22 +154,7 @@ final class EpochMembers {
         before,
         members,
         even || !experience.haveOwnersBegun(),
-        worker -> computeTimes.getOrDefault(worker, 1.0),
-        maxShareAmong(members));
-  }
-
-  /**
-   * Under frequent losses all but the youngest workers soon reach the usual limit. Those few would
-   * then have to lay out a whole share between two deaths. Uneven rounds cost less than that.
-   */
-  private double maxShareAmong(List<Member> members) {
-    if (!keptSpares) {
-      return Assignment.MAX_SHARE;
-    }
-    double leastRoom = members.stream().mapToDouble(this::tableRoom).min().orElseThrow();
-    double shareBytes = (double) Math.max(1, health.peakTableBytes()) / members.size();
-    return Math.clamp(
-        Balancer.MAX_ROOM * leastRoom / shareBytes, Assignment.MAX_SHARE, Balancer.MAX_SHARES);
+        worker -> computeTimes.getOrDefault(worker, 1.0));
   }
 
   /**

@@ -15,12 +15,7 @@ class AssignmentTest {
   void aDeathMovesOnlyTheDeadWorkersPartitionsAndTheFastestTakeThem() {
     Owners before = Assignment.first(workers(0, 64), 0);
     Owners after =
-        Assignment.next(
-            before,
-            workers(1, 64),
-            w -> w.incarnation() <= 8 ? 0.6 : 1,
-            alike(before),
-            Assignment.MAX_SHARE);
+        Assignment.next(before, workers(1, 64), w -> w.incarnation() <= 8 ? 0.6 : 1, alike(before));
 
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
@@ -38,8 +33,7 @@ class AssignmentTest {
   @Test
   void recoverySpreadsLostPartitionsAlthoughAReplacementIsIdle() {
     Owners before = Assignment.first(workers(0, 16), 128);
-    Owners after =
-        Assignment.next(before, workers(1, 17), _ -> 1, alike(before), Assignment.MAX_SHARE);
+    Owners after = Assignment.next(before, workers(1, 17), _ -> 1, alike(before));
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(loads(after)).containsOnly(0, 8, 9);
   }
@@ -68,7 +62,7 @@ class AssignmentTest {
                         old.heapBytes()))
             .toList();
 
-    Owners after = Assignment.next(before, restarted, _ -> 1, alike(before), Assignment.MAX_SHARE);
+    Owners after = Assignment.next(before, restarted, _ -> 1, alike(before));
 
     assertThat(after.owners()).isEqualTo(before.owners());
   }
@@ -77,12 +71,7 @@ class AssignmentTest {
   void noWorkerIsGivenMoreThanAnEvenShareHoweverFastItIs() {
     Owners before = Assignment.first(workers(0, 4), 0);
     Owners after =
-        Assignment.next(
-            before,
-            workers(1, 4),
-            w -> w.incarnation() == 1 ? 0.1 : 1,
-            alike(before),
-            Assignment.MAX_SHARE);
+        Assignment.next(before, workers(1, 4), w -> w.incarnation() == 1 ? 0.1 : 1, alike(before));
 
     assertThat(loads(after)).containsExactlyInAnyOrder(11, 11, 10);
   }
@@ -122,12 +111,7 @@ class AssignmentTest {
     Arrays.fill(sizes, 8, 16, 0.25);
 
     Owners after =
-        Assignment.next(
-            before,
-            workers(1, 64),
-            w -> w.incarnation() == 1 ? 0.8 : 1,
-            sizes,
-            Assignment.MAX_SHARE);
+        Assignment.next(before, workers(1, 64), w -> w.incarnation() == 1 ? 0.8 : 1, sizes);
 
     assertThat(loads(after)[0]).isEqualTo(8);
     assertThat(Arrays.stream(loads(after)).max()).hasValue(9);
