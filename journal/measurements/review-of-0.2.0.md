@@ -128,7 +128,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 118 | Four lost workers can cost a batch job its checkpoint | No bug: two are promised without a store, and the answer stays right (`StripesTest.aThirdLostDiskCostsTheCheckpointButNotTheAnswer`) |
 | 119 | `cluster up` makes one controller | Fixed: [entry](../bugs/controller-disks/cluster-up-loses-tables-with-one-disk.md), `ClusterUpIT` |
 | 120 | A drain gives up a version whose holders are away | Fixed: [entry](../bugs/copies/drain-gives-up-a-version-with-two-good-copies.md), `TableVersionsTest.drainGivesUpNoVersionWhoseHoldersAreOnlyAway` |
-| 121 | No run under a kill every T/10 has ended | Open, with one cause fixed: [entry](../bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md), the row `kill-T/10` of `bench/churn` |
+| 121 | No run under a kill every T/10 has ended | Open: two runs have ended, but only after 4.8 and 7.4 T. See the [entry](../bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md), the row `kill-T/10` of `bench/churn` |
 | 122 | A gzip file must be read between two faults | Not reproduced: `LoadFaultsTest.fileThatCannotBeSplitIsReadOnceWhileOtherWorkersKeepDying`. It starts again only if its own worker is lost |
 | 123 | Short disks have all input read again | Fixed unless every disk is short: [entry](../bugs/job-fate/one-full-disk-drops-all-parsed-input.md), `GraphTableTest` |
 | 124 | A stale line in `/etc/fstab` refuses a job | No bug, by reading: it cannot be told from a missing mount, and the error names the line |

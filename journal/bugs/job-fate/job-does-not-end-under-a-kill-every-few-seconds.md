@@ -1,6 +1,6 @@
 # PageRank does not end under a kill every few seconds
 
-Date: 2027-01-09. Status: open. Five faults in rules are fixed.
+Date: 2027-01-09. Status: open. Four faults in rules are fixed.
 
 An independent check of 356f5e24 noted that no run under a kill every tenth of the job's length T is [on record](../../decisions/cost-of-a-loss.md) as having ended.
 
@@ -28,17 +28,26 @@ Renewing spares in each recovery ended all rereading, and took the rest of the p
 
 With the fix, the eight workers ended with bit-identical output under a kill every T/4 (in 2.01 T), and under a notice every T/4 (2.73 T). Five of those ten notices ended in a recovery: the workers were killed after 5 s of a grace of 25, and [a move could prepare for 10 s before it saved](notice-ends-before-the-move.md).
 
-**Four more rules were wrong.** On eight workers and five cores, with 240M links and no store, the job had reached round 3 at 4 T. Its timeline led to these. Each has a test in `ChurnTest` that failed before its fix.
+**Three more rules were wrong.** On eight workers and five cores, with 240M links and no store, the job had reached round 3 at 4 T. Its timeline led to these. Each has a test in `ChurnTest` that failed before its fix.
 
 | The rule | What it did | Now |
 |---|---|---|
 | Spares were renewed only once a recovery had ended | Most never ended, so at least 12 of 30 read input again, and replacements got partitions without warming up | Every recovery renews them |
 | In a load, only the maker of a bucket of names gave a spare of it | After the maker's death the copy stayed single, and its loss had input read again | A worker that has outlived its source gives one too |
-| No worker took lost partitions beyond 1.25 shares | All but the youngest workers soon had so much, so one or two cold JVMs laid out a whole share | With spares the limit is 2.5, as for balance, if the tables fit |
 | A batch job's recovery waited up to 15 s for a replacement's executor | Some executor is always starting | Under frequent losses it does not wait |
 
-They cost copying in each recovery, and less even rounds until the next move for balance. Rows that were read but not yet built into partitions still have no spare.
+Rows that were read but not yet built into partitions still have no spare.
 `NumberingTest.thirdDeathInALoadFindsCopies` could show no fix, since it has no leader to order spares. The test that replaces it allows no reading from the third to the twelfth death, for numbers and for text.
+
+**They did not make the job end sooner, and on saturated cores may make it slower,** since copying takes processor time too. These are single runs on eight workers and five cores, with 480M links and T = 58 s. The host's load varied between 30 and 150.
+
+| Code | Result | Recoveries after the load that read input |
+|---|---|--:|
+| Before | Ended at 4.8 T, bit-identical | 13 of 36 |
+| These fixes, and survivors take up to 2.5 shares in place of 1.25 | Round 22 at 5 T, on the busiest host | 2 |
+| That, and a spare's holder is preferred as the next owner | Ended at 7.4 T, bit-identical | None by 5.4 T |
+
+Neither of the two further changes shortened the layout, and they were not kept. So the code as it stands was not timed. It should be compared on a quiet machine with a core for each worker.
 
 **What shows it.** The row `kill-T/10` of `bench/churn`. It depends on the machine, so CI does not run it.
 
