@@ -159,6 +159,7 @@ This page is written by journal/make-index.
 - [What became of the 136 entries of a review of 0.2.0](measurements/review-of-0.2.0.md)
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
+- [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
 
 ## Replaced decisions
@@ -176,9 +177,11 @@ This page is written by journal/make-index.
 
 ## Bugs: [Requests that reach the wrong job](bugs/clients/README.md)
 
+- [`--attach --store` succeeded without a store if the job also had an output](bugs/clients/attach-drops-the-store-beside-an-output.md)
 - [`--attach` dropped `--store`](bugs/clients/attach-drops-the-store.md)
 - [`--attach` missed a changed column of the source graph](bugs/clients/attach-misses-changed-column-of-source-graph.md)
 - [`--attach` missed changed scores and tables](bugs/clients/attach-misses-changed-scores.md)
+- [`--attach` refused another spelling of the job's store](bugs/clients/attach-refuses-another-spelling-of-the-store.md)
 - [`--attach` ran a forgotten job again](bugs/clients/attach-reruns-forgotten-failed-job.md)
 - [`--attach` succeeded for a lost graph](bugs/clients/attach-succeeds-for-a-lost-graph.md)
 - [`--attach` succeeded although the table was lost](bugs/clients/attach-succeeds-for-lost-table.md)
@@ -187,7 +190,7 @@ This page is written by journal/make-index.
 - [The client's single jar lacked SLF4J](bugs/clients/client-jar-lacks-slf4j.md)
 - [`cluster up` failed if a state directory was a symbolic link](bugs/clients/cluster-up-fails-for-linked-state-directory.md)
 - [Ordinary columns, and the result of top, were refused](bugs/clients/columns-and-top-are-refused.md)
-- [A delayed cancel of a job that was never admitted reaches the next](bugs/clients/delayed-cancel-of-an-unadmitted-job-reaches-the-next.md)
+- [A delayed cancel, resume or drop reached what had the name later](bugs/clients/delayed-cancel-of-an-unadmitted-job-reaches-the-next.md)
 - [A delayed HTTP update or cancel reached a later job of that name](bugs/clients/delayed-http-request-reaches-a-later-job.md)
 - [An update that waited at a paused controller counted in a later job](bugs/clients/delayed-update-counts-in-later-job.md)
 - [`DELETE` of a graph dropped a later column](bugs/clients/delete-of-a-graph-drops-a-later-column.md)
@@ -231,6 +234,7 @@ This page is written by journal/make-index.
 - [A repeated request could reach a later job of the same name](bugs/clients/repeated-request-reaches-later-job.md)
 - [`--rerun` was refused for a failed import](bugs/clients/rerun-is-refused-for-a-failed-import.md)
 - [A `--rerun` that was refused for its output or store cancelled the running job](bugs/clients/rerun-refused-for-its-output-cancels-running-job.md)
+- [`--attach --rerun` resumed a commit that was given up](bugs/clients/rerun-resumes-a-commit-that-was-given-up.md)
 - [`restore` discarded the checkpoint of a failed batch job](bugs/clients/restore-discards-failed-batch-job.md)
 - [A restore hung after a worker's pause](bugs/clients/restore-hangs-after-worker-pause.md)
 - [A restored job read a table of its new jar as empty](bugs/clients/restored-jar-reads-another-table-as-empty.md)
@@ -333,8 +337,11 @@ This page is written by journal/make-index.
 - [A checkpoint of many segments could not be restored](bugs/copies/checkpoint-of-many-segments-cannot-be-restored.md)
 - [Copies of a damaged file overtook each other for ever](bugs/copies/copies-overtake-each-other-at-a-damaged-file.md)
 - [A copy of a cluster of 0.2.0, or one on another machine, destroyed its original](bugs/copies/copy-for-trying-the-upgrade-destroys-the-original.md)
+- [A copy of a 0.2.0 cluster, made in two passes, deleted the original's checkpoint](bugs/copies/copy-in-two-passes-destroys-the-original.md)
 - [The leader ignored the report of a copy that broke off](bugs/copies/copy-that-breaks-off-is-not-reported.md)
+- [A copy of a cluster withdrew the original's claim on an output](bugs/copies/copy-withdraws-the-originals-claim.md)
 - [A serving job built on a corrupt file in `--checkpoints`](bugs/copies/corrupt-file-in-checkpoint-store.md)
+- [A leaving worker that was cut off exited with 0 on an old verdict](bugs/copies/cut-off-leaver-exits-with-0.md)
 - [A worker that is cut off is waited for by every file, job and table](bugs/copies/cut-off-worker-is-waited-for-once-per-file.md)
 - [Damaged stripes passed the check at start](bugs/copies/damaged-stripes-pass-the-check-at-start.md)
 - [A disk that failed under a live worker was never repaired](bugs/copies/dead-disk-is-never-repaired.md)
@@ -351,7 +358,7 @@ This page is written by journal/make-index.
 - [A hung disk held up a load for ever](bugs/copies/hung-disk-in-load-hangs-job.md)
 - [An interrupted fault check filled the machine's own disk](bugs/copies/interrupted-check-fills-the-machines-disk.md)
 - [A job failed for full disks before it had tried the one with room](bugs/copies/job-fails-before-it-has-tried-every-disk.md)
-- [What 0.2.0 restored has no store after the upgrade either](bugs/copies/job-restored-before-the-upgrade-never-gets-the-store.md)
+- [What 0.2.0 restored had no store after the upgrade either](bugs/copies/job-restored-before-the-upgrade-never-gets-the-store.md)
 - [Nothing could be saved where a file system has large blocks](bugs/copies/large-block-file-system-saves-nothing.md)
 - [A large lookup failed on healthy disks](bugs/copies/large-lookup-fails-on-healthy-disks.md)
 - [Updates were acknowledged on top of files that a slow disk had lost](bugs/copies/late-listing-hides-lost-files.md)
@@ -376,9 +383,11 @@ This page is written by journal/make-index.
 - [A slow link passed for a cut, and a table was published with one copy](bugs/copies/slow-link-leaves-one-copy.md)
 - [A checkpoint was not repaired while its job reloaded](bugs/copies/slow-recoveries-leave-checkpoint-unrepaired.md)
 - [A worker that was crowded out of a slow link passed for cut off](bugs/copies/slower-link-leaves-two-copies.md)
+- [A starting worker with the only copy exited with 0](bugs/copies/starting-worker-with-the-only-copy-exits-with-0.md)
 - [Updates and tables were confirmed on leavers alone](bugs/copies/table-is-published-onto-leavers-alone.md)
 - [One machine's fault ended a job](bugs/copies/two-full-disks-fail-job.md)
 - [Two hung disks stopped a serving job](bugs/copies/two-hung-disks-stop-service.md)
+- [Two kinds of copy passed for the original](bugs/copies/two-kinds-of-copy-pass-for-the-original.md)
 - [An update on top of a file under repair was lost with two disks](bugs/copies/update-on-a-file-under-repair-is-lost-with-two-disks.md)
 - [Updates were acknowledged on top of a file that had just been deleted](bugs/copies/update-on-top-of-just-deleted-file-is-lost.md)
 - [Workers with notice left at once with the only copies](bugs/copies/workers-with-notice-leave-at-once-with-the-only-copies.md)
@@ -391,7 +400,7 @@ This page is written by journal/make-index.
 - [Cluster directories were readable by every user](bugs/credentials/cluster-directory-is-readable-by-everyone.md)
 - [`cluster init` and `cluster up` overwrote keys](bugs/credentials/cluster-init-overwrites-keys.md)
 - [A folder beside `--state` opened a debugger port](bugs/credentials/debug-folder-beside-state-opens-debugger.md)
-- [A lost new secret keeps the dashboard's token for ever](bugs/credentials/lost-new-secret-keeps-the-token-for-ever.md)
+- [A lost new secret kept the dashboard's token for ever](bugs/credentials/lost-new-secret-keeps-the-token-for-ever.md)
 - [Another holder of the same name hid a warning of expiry](bugs/credentials/namesake-hides-warning-of-expiry.md)
 - [Every user of a machine could read the recording of `profile`](bugs/credentials/profile-is-readable-by-every-user.md)
 - [Clients took a revoked node for a controller](bugs/credentials/python-trusts-a-revoked-node.md)
@@ -419,6 +428,7 @@ This page is written by journal/make-index.
 - [After a cluster grew, the death of a new controller gave no warning](bugs/dashboard/added-controller-dies-without-a-warning.md)
 - [While a job published, all of its workers were said to hold up the barrier](bugs/dashboard/all-workers-hold-up-the-barrier.md)
 - [Workers that ran another job were called idle](bugs/dashboard/busy-workers-are-called-idle.md)
+- [Every user of a controller's machine could see its dashboard](bugs/dashboard/every-local-user-sees-the-dashboard.md)
 - [A standby without a leader sent its reader to the dead leader](bugs/dashboard/page-links-to-dead-controllers.md)
 - [An open page went over to another cluster that took its port](bugs/dashboard/page-shows-another-cluster.md)
 - [A job in its first load was said to recover from its last checkpoint](bugs/dashboard/recovery-from-a-checkpoint-that-does-not-exist.md)
@@ -447,6 +457,7 @@ This page is written by journal/make-index.
 - [A frontier setting that was given up could displace a later one](bugs/frontier/given-up-setting-displaces-a-later-one.md)
 - [NaN was the greatest rank in the frontier](bugs/frontier/nan-is-the-greatest-rank.md)
 - [One odd link gave a host a second queue](bugs/frontier/odd-link-splits-frontier-host.md)
+- [A very old repeat postpones or finishes a URL](bugs/frontier/old-repeat-postpones-or-finishes-a-url.md)
 - [A short stall cancelled the call of a crawler that was still reading](bugs/frontier/recovery-cancels-slow-crawlers-call.md)
 - [A repeated delete of an old queue deleted another](bugs/frontier/repeated-delete-of-an-old-queue-deletes-another.md)
 - [A second frontier took the first one's port](bugs/frontier/second-frontier-takes-the-port.md)
@@ -477,11 +488,13 @@ This page is written by journal/make-index.
 - [A comma in a later field hid the tabs](bugs/input/comma-in-a-later-field-hides-the-tabs.md)
 - [Commas in the first URL became the separator](bugs/input/commas-in-the-first-url-become-the-separator.md)
 - [A comment after a seed made it a set](bugs/input/comment-after-a-seed-makes-it-a-set.md)
+- [A comparison of two columns dropped changes that lacked one](bugs/input/comparison-of-two-columns-drops-changes.md)
 - [What is not text was read as text if it was compressed](bugs/input/compressed-utf16-is-read-as-garbage.md)
 - [A condition on a new field of the links dropped the pages of older files](bugs/input/condition-on-links-drops-pages-of-older-files.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](bugs/input/crc-file-is-ignored-for-zstd.md)
 - [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
 - [Days of changes added up if their names did not end in the date](bugs/input/dated-changes-add-up.md)
+- [Days that pandas partitions added up](bugs/input/days-that-pandas-partitions-add-up.md)
 - [Days under other names added up](bugs/input/days-under-other-column-names-add-up.md)
 - [A decimal partition became a double](bugs/input/decimal-partition-becomes-a-double.md)
 - [dedup counted case and punctuation in some scripts](bugs/input/dedup-counts-case-and-punctuation-in-some-scripts.md)
@@ -499,17 +512,20 @@ This page is written by journal/make-index.
 - [A file whose name is not UTF-8 was skipped](bugs/input/file-with-non-utf8-name-is-skipped.md)
 - [One file counted twice if one of its two stores rounded times](bugs/input/file-with-rounded-time-counts-twice.md)
 - [`*/logs/` also read files named `logs`](bugs/input/final-slash-after-glob-reads-files.md)
+- [Float ids missed a graph with text ids](bugs/input/float-ids-miss-a-graph-with-text-ids.md)
 - [Globs read other files than they named](bugs/input/glob-matches-other-files.md)
 - [A glob with a final slash also read plain files](bugs/input/glob-with-final-slash-reads-files.md)
 - [`graph load` and sets of seeds missed the id `2.0`](bugs/input/graph-load-misses-whole-float-ids.md)
+- [`graph load` refused Common Crawl's names](bugs/input/graph-load-refuses-listed-names.md)
 - [A graph of hosts took changes of pages](bugs/input/graph-of-hosts-takes-pages.md)
 - [Files named `*.tsv.gzip` were split at spaces](bugs/input/gzip-suffix-is-not-understood.md)
 - [A hidden file made a list of vertices pass for edges](bugs/input/hidden-file-spoils-common-crawl-layout.md)
+- [The JSON number `1e9999999999` ended a job with a stack trace](bugs/input/huge-json-exponent-ends-the-job.md)
 - [Iceberg's position deletes were ignored under a path beyond ASCII](bugs/input/iceberg-deletes-are-ignored-under-a-path-beyond-ascii.md)
 - [An Iceberg table's directory was read at a version that its files spoke against](bugs/input/iceberg-directory-is-read-at-a-stale-version.md)
 - [Data was read again for each file of equality deletes](bugs/input/iceberg-rereads-data-for-each-equality-delete.md)
 - [Import dropped links for weights that no job used](bugs/input/import-drops-links-for-unused-weights.md)
-- [An index named `urls` is taken for values](bugs/input/index-named-urls-is-taken-for-values.md)
+- [An index named `urls` was taken for values](bugs/input/index-named-urls-is-taken-for-values.md)
 - [`--internal-weight` refused a negative column that it does not use](bugs/input/internal-weight-refuses-an-unused-column.md)
 - [IS NOT NULL no longer dropped null links](bugs/input/is-not-null-no-longer-drops-null-links.md)
 - [A field of the links that first showed after line 100 failed `--where`](bugs/input/json-field-of-links-after-line-100-is-a-bad-record.md)
@@ -517,6 +533,7 @@ This page is written by journal/make-index.
 - [`URL` replaced `url` in a line of JSON](bugs/input/json-member-in-other-case-replaces-the-column.md)
 - [Files with their columns in another order had their dimensions mixed up](bugs/input/kmeans-mixes-up-dimensions-of-files-with-reordered-columns.md)
 - [`--latest-by` compared times with `+0100` as text](bugs/input/latest-by-ignores-offset-without-colon.md)
+- [`--latest-by` refused hexadecimal codes and British times](bugs/input/latest-by-refuses-codes-and-british-times.md)
 - [Times that sort rightly were refused](bugs/input/latest-by-refuses-times-that-sort-rightly.md)
 - [`--latest-by` took quadratic time](bugs/input/latest-by-takes-quadratic-time.md)
 - [Different binary values compared as equal](bugs/input/latest-by-ties-different-binary-versions.md)
@@ -526,10 +543,12 @@ This page is written by journal/make-index.
 - [A mistyped glob over many empty directories timed out](bugs/input/mistyped-glob-over-empty-directories-times-out.md)
 - [A night without changes was refused for a table](bugs/input/night-without-changes-is-refused-for-a-table.md)
 - [The nightly example failed on one `mailto:` link](bugs/input/nightly-example-fails-on-mailto.md)
+- [With changes and `--normalize`, a removed page stayed](bugs/input/normalize-keeps-a-removed-page-of-a-raw-graph.md)
 - [Normalizing a list removed another page](bugs/input/normalize-on-a-raw-graph-removes-another-page.md)
 - [A .npy file of no bytes was skipped](bugs/input/npy-cut-to-no-bytes-is-skipped.md)
 - [Null was true in formulas](bugs/input/null-is-true-in-formulas.md)
 - [A number was compared with a date as text](bugs/input/number-is-compared-with-a-date-as-text.md)
+- [The numbered parts of a day replaced each other](bugs/input/numbered-parts-of-a-day-replace-each-other.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
 - [One odd id stopped a removal](bugs/input/one-odd-id-stops-a-removal.md)
 - [An ORC page without links failed the job](bugs/input/orc-page-without-links-fails-the-job.md)
@@ -549,6 +568,7 @@ This page is written by journal/make-index.
 - [A recovery needed a file of metadata that later commits delete](bugs/input/recovery-needs-iceberg-metadata-that-commits-delete.md)
 - [Redirects under `new_url,old_url` were applied backwards](bugs/input/redirects-from-new-to-old.md)
 - [The header of the redirects was read as a redirect](bugs/input/redirects-header-is-read-as-data.md)
+- [Redirects under `new_address,old_address` led backwards](bugs/input/redirects-under-longer-names-lead-backwards.md)
 - [Relative links of WAT missed their pages](bugs/input/relative-links-of-wat-miss-their-pages.md)
 - [Relative links with spaces missed their pages](bugs/input/relative-links-with-spaces-miss-their-pages.md)
 - [Removed ids that matched nothing went unnoticed](bugs/input/removed-ids-that-match-nothing-go-unnoticed.md)
@@ -562,6 +582,7 @@ This page is written by journal/make-index.
 - [A load gave one saved graph's names another's links](bugs/input/saved-graph-replaced-during-load-mixes-graphs.md)
 - [A recovery mixed a saved graph with its replacement](bugs/input/saved-graph-replaced-under-a-job.md)
 - [Seeds under `set=a/` and `set=b/` were ranked as one set](bugs/input/seeds-of-several-sets-are-ranked-as-one.md)
+- [Sets of seeds without weights were refused](bugs/input/sets-of-seeds-without-weights-are-refused.md)
 - [Small temporary blocks came back with zeroed words](bugs/input/small-blocks-are-read-with-zeroed-words.md)
 - [A space ended a field in a file with tabs](bugs/input/space-cuts-a-field-between-tabs.md)
 - [A space in a time hid the separator](bugs/input/space-in-a-timestamp-hides-the-separator.md)
@@ -591,7 +612,9 @@ This page is written by journal/make-index.
 ## Bugs: [Whether a job goes on](bugs/job-fate/README.md)
 
 - [A batch job failed when its checkpoint could not be read from its store](bugs/job-fate/batch-job-fails-without-its-checkpoint-store.md)
+- [With every disk full, a job that could not load kept starting its wait again](bugs/job-fate/chance-prolongs-the-wait-for-full-disks.md)
 - [A serving job on two workers never failed of its own bug](bugs/job-fate/crashing-service-on-two-workers-never-fails.md)
+- [With one of three workers cut off, nothing was saved for 35 s](bugs/job-fate/cut-off-worker-stops-saving-for-35-seconds.md)
 - [A deleted checkpoint directory made a batch job leave out healthy workers](bugs/job-fate/deleted-checkpoint-directory-evicts-healthy-workers.md)
 - [A deleted checkpoint directory stopped a batch job's checkpoints, and a drain](bugs/job-fate/deleted-checkpoint-directory-stops-checkpoints-and-drain.md)
 - [Finished parts of the output did not count as progress](bugs/job-fate/finished-parts-are-no-progress.md)
@@ -605,11 +628,12 @@ This page is written by journal/make-index.
 - [`lost_seconds` left out time without a leader, and loading that was done again](bugs/job-fate/lost-seconds-leave-out-outages-and-repeated-loading.md)
 - [A move waited for a checkpoint that needed the move](bugs/job-fate/move-waits-for-stuck-checkpoint.md)
 - [A job that should fail went on trying while leaders kept changing](bugs/job-fate/new-leader-forgets-failed-attempts.md)
+- [A worker left before its job had moved, and rounds were repeated](bugs/job-fate/notice-ends-before-the-move.md)
 - [One disk that was short of room made every worker drop its parsed input](bugs/job-fate/one-full-disk-drops-all-parsed-input.md)
 - [A process could die at its start, while two threads set up logging](bugs/job-fate/process-dies-at-start-in-logger-race.md)
 - [A restored job that no longer served was recomputed from nothing](bugs/job-fate/restored-job-that-no-longer-serves-is-recomputed.md)
 - [On over 20 workers, one that returned stayed idle](bugs/job-fate/returning-worker-is-never-taken-in.md)
-- [On a saturated network, healthy workers are left out as slow](bugs/job-fate/saturated-network-names-healthy-workers.md)
+- [On a saturated network, healthy workers were left out as slow](bugs/job-fate/saturated-network-names-healthy-workers.md)
 - [A short network outage suspended most workers](bugs/job-fate/short-network-outage-suspends-most-workers.md)
 - [A very slow worker delays each of a series of short jobs](bugs/job-fate/slow-worker-delays-each-short-job.md)
 - [A slow worker with more threads than the others was never left out](bugs/job-fate/slow-worker-with-more-threads-is-never-left-out.md)
@@ -641,6 +665,9 @@ This page is written by journal/make-index.
 - [More than 2^31 edges of one vertex or partition overflowed](bugs/memory/over-two-billion-edges-overflow.md)
 - [After a drain, a job's own lack of memory was waited for](bugs/memory/own-memory-bug-waits-after-a-drain.md)
 - [`pagerank --start` filled the heap](bugs/memory/pagerank-start-fills-heap.md)
+- [plan left out memory without saying so](bugs/memory/plan-leaves-out-memory.md)
+- [Each report of progress measured every partition](bugs/memory/progress-reports-measure-every-partition.md)
+- [Renumbering beyond the heap all but hung](bugs/memory/renumbering-beyond-the-heap-all-but-hangs.md)
 - [Renumbering a saved graph read the disk for each link](bugs/memory/renumbering-reads-disk-for-each-link.md)
 - [The reports of a load's splits outgrew a message](bugs/memory/reports-of-splits-outgrow-a-message.md)
 - [A reused executor kept the last job's memory](bugs/memory/reused-executor-keeps-last-jobs-memory.md)
@@ -743,7 +770,7 @@ This page is written by journal/make-index.
 ## Bugs: [Output](bugs/output/README.md)
 
 - [A job could not be cancelled while its output store hung](bugs/output/cancel-hangs-on-hung-output-store.md)
-- [A resumed commit replaces copied parts that have no marker](bugs/output/cancelled-claim-lets-resume-replace-parts-without-a-marker.md)
+- [A resumed commit replaced copied parts that had no marker](bugs/output/cancelled-claim-lets-resume-replace-parts-without-a-marker.md)
 - [A resumed commit replaced a later output once an earlier claim had been cancelled](bugs/output/cancelled-earlier-claim-lets-resume-replace-a-later-output.md)
 - [A commit was finished over old parts that had been copied back](bugs/output/commit-mixes-parts-copied-back-without-marker.md)
 - [dedup failed at its end on an id that the output cannot hold](bugs/output/dedup-fails-at-its-end-on-an-id-that-the-output-cannot-hold.md)
@@ -769,6 +796,7 @@ This page is written by journal/make-index.
 - [Some commits knew their moved parts only by name and length](bugs/output/parts-known-only-by-name-and-length.md)
 - [A restored job replaced a later output](bugs/output/restored-job-replaces-a-later-output.md)
 - [`resume` replaced a later job's output](bugs/output/resume-replaces-later-jobs-output.md)
+- [An id of a saved graph failed the job at its output](bugs/output/saved-id-fails-the-job-at-its-output.md)
 - [An outage of 20 s failed a commit](bugs/output/short-outage-fails-a-commit.md)
 - [An export failed over a slow link](bugs/output/slow-link-fails-export.md)
 - [A stray file failed a job at its end](bugs/output/stray-file-fails-finished-job.md)
@@ -777,6 +805,7 @@ This page is written by journal/make-index.
 ## Bugs: [HDFS and S3](bugs/stores/README.md)
 
 - [A store that could not be read passed for a damaged one](bugs/stores/absent-datanodes-pass-for-a-damaged-store.md)
+- [A backup that was paused in its commit destroyed a later backup](bugs/stores/backup-paused-in-its-commit-destroys-a-later-backup.md)
 - [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
 - [A damaged copy in the store stayed "current"](bugs/stores/damaged-copy-in-the-store-stays-current.md)
 - [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)
@@ -818,6 +847,7 @@ This page is written by journal/make-index.
 - [A silent store held up a backup to another place](bugs/stores/silent-store-holds-up-a-backup-to-another-place.md)
 - [The store dropped a column before it had the next](bugs/stores/store-drops-a-column-before-it-has-the-next.md)
 - [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
+- [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](bugs/stores/verify-exits-with-1-for-mistyped-bucket.md)
 - [One failed request to WebHDFS cost a recovery](bugs/stores/webhdfs-check-bypasses-failover.md)
 - [`webhdfs://` failed for want of a class](bugs/stores/webhdfs-lacks-a-class.md)
