@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import tessera.api.Derived;
 import tessera.api.Input;
 import tessera.api.Keys;
@@ -24,10 +25,12 @@ import tessera.api.Partitioner;
 import tessera.api.Shared;
 import tessera.api.Table;
 import tessera.core.job.Declarations;
+import tessera.core.job.RoundCommand;
 import tessera.core.kernel.kept.Keeper;
 import tessera.core.kernel.output.PartFactory;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.published.RowCollector;
+import tessera.core.stage.Stage;
 import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.table.KeptTables;
@@ -66,6 +69,7 @@ public final class RoundRunner {
   final Map<Integer, Long> kernelMicros = new ConcurrentHashMap<>();
 
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> sharedHashes = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final List<KernelInput> loaded;
   private final int worker;
@@ -138,6 +142,7 @@ public final class RoundRunner {
     derived.clear();
     var next = new RoundRunner(job, placement, worker, loaded, parts, published, kept, built);
     next.shared.putAll(shared);
+    next.sharedHashes.putAll(sharedHashes);
     next.kernelMicros.putAll(kernelMicros);
     job.keeping().ifPresent(_ -> next.keeper().takeOver(keeper()));
     built.attached(input, fresh, next.tables, partitions);
@@ -293,6 +298,20 @@ public final class RoundRunner {
 
   void setShared(int index, byte[] encoded) {
     shared.put(index, job.allShared().get(index).codec().decode(encoded));
+    sharedHashes.put(index, Stage.hash(index, encoded));
+  }
+
+  /**
+   * What a round that begins at a checkpoint may find changed after a recovery: the versions of
+   * followed tables, and the values that the program has set.
+   */
+  long hashOfUnsaved(RoundCommand command) {
+    Map<Integer, Long> values = new TreeMap<>(sharedHashes);
+    command.shared().forEach((index, encoded) -> values.put(index, Stage.hash(index, encoded)));
+    return LongStream.concat(
+            loaded.stream().filter(KernelInput::followsLatest).mapToLong(KernelInput::version),
+            values.values().stream().mapToLong(Long::longValue))
+        .reduce(0, Stage::hash);
   }
 
   @SuppressWarnings("unchecked") // It was decoded by this handle's codec.

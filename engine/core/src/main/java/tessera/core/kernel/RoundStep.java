@@ -91,7 +91,11 @@ final class RoundStep implements Step {
     this.command = command;
     this.vote = vote;
     receipts =
-        runner.parts.receipts().begin(command).filter(_ -> runner.job.declaredOutput().isPresent());
+        runner
+            .parts
+            .receipts()
+            .begin(command, () -> runner.hashOfUnsaved(command))
+            .filter(_ -> runner.job.declaredOutput().isPresent());
     busy = new AtomicIntegerArray(runner.threadContexts.size());
     List<Call> arrived = own.length == 0 ? List.of() : Wire.decode(CallList.class, own).calls();
     for (Call call : arrived) {

@@ -60,6 +60,7 @@ final class FakeWorkers {
   int longestAnswer;
   long answeredBytes;
 
+  Map<Integer, byte[]> shared = Map.of();
   String partPrefix = "part-";
   String partSuffix = ".txt";
   int writingRound;
@@ -148,7 +149,7 @@ final class FakeWorkers {
             numbered,
             kernelIndex,
             new byte[0],
-            Map.of(),
+            shared,
             partPrefix,
             partSuffix,
             writingRound);

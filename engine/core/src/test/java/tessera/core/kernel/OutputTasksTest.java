@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import tessera.api.Codec;
 import tessera.api.Lifetime;
 import tessera.api.LongAggregate;
 import tessera.api.LongTable;
@@ -16,12 +17,13 @@ import tessera.api.Merge;
 import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
+import tessera.api.Shared;
 import tessera.core.job.RoundReport;
 
 class OutputTasksTest {
   private static final long SECOND = 1_000_000_000;
 
-  private record Handles(Output output, LongTable table, LongAggregate lines) {}
+  private record Handles(Output output, LongTable table, LongAggregate lines, Shared<Long> value) {}
 
   private final List<Handles> declared = new ArrayList<>();
   private final FakeWorkers workers =
@@ -34,7 +36,8 @@ class OutputTasksTest {
                   new Handles(
                       tables.output(),
                       tables.longs("table", Partitioner.hash(), Merge.sum(), Lifetime.ROUND),
-                      tables.longAggregate("lines", Merge.sum()))));
+                      tables.longAggregate("lines", Merge.sum()),
+                      tables.shared("value", Codec.LONG))));
   private final Handles job = declared.getFirst();
   private final List<Integer> ran = new ArrayList<>();
 
@@ -76,6 +79,18 @@ class OutputTasksTest {
 
     assertThat(ran).hasSize(FakeWorkers.PARTITIONS);
     assertThat(again.outcome().keptParts()).isEmpty();
+  }
+
+  @Test
+  void partsCountOnlyUnderTheSharedValuesThatTheyWereMadeWith() {
+    workers.shared = Map.of(job.value.index(), Codec.LONG.encode(1L));
+    passInNewEpoch("-a", 7, _ -> {});
+    passInNewEpoch("-b", 7, _ -> {});
+    assertThat(ran).isEmpty();
+
+    workers.shared = Map.of(job.value.index(), Codec.LONG.encode(2L));
+    passInNewEpoch("-c", 7, _ -> {});
+    assertThat(ran).hasSize(FakeWorkers.PARTITIONS);
   }
 
   @Test

@@ -229,7 +229,7 @@ final class Epoch {
       case DriverMessage.TakeCalls _ -> {
         awaitsCalls = true;
         checkpoints.calls.take(
-            taken -> send(new DriverMessage.CallsTaken(taken, tables.isAnyFollowedOutdated())));
+            taken -> send(new DriverMessage.CallsTaken(taken, tables.closeFollowedIfOutdated())));
       }
       case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
       case DriverMessage.LoadReached(var section) -> repeatedLoad.began(section, members(), now());

@@ -67,8 +67,8 @@ final class EpochPublishedTables {
     boolean pinned = pins().containsKey(key);
     // A batch job may replay rounds, or go on from their results, so its versions never move.
     if (latest && metadata.job().serves()) {
-      followed.add(name);
-      pinned = isPinnedToLatest(name);
+      // All inputs on one table get the version that the first of them got.
+      pinned = !followed.add(name) || isPinnedToLatest(name);
     } else if (!latest) {
       // It was mostly pinned at admission. A table that is required and missing is left open.
       pinned |= metadata.inputs.get().isPresent() || latestVersion(name) == 0;
@@ -83,9 +83,16 @@ final class EpochPublishedTables {
     return new Steps.OpenedTable(catalog.info(version), version + offset);
   }
 
-  /** Whether a table that the job follows has been published or dropped since it was opened. */
-  boolean isAnyFollowedOutdated() {
-    return followed.stream().anyMatch(name -> !isPinnedToLatest(name));
+  /**
+   * Whether a table that the job follows has been published or dropped since it was opened. If so,
+   * the driver must open them all again.
+   */
+  boolean closeFollowedIfOutdated() {
+    boolean outdated = followed.stream().anyMatch(name -> !isPinnedToLatest(name));
+    if (outdated) {
+      followed.clear();
+    }
+    return outdated;
   }
 
   private boolean isPinnedToLatest(String name) {

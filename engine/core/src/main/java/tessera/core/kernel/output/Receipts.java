@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,9 +31,10 @@ import tessera.protocol.encoding.Bytes;
  * </pre>
  *
  * <p>A kernel that changed a table gets no receipt, since the changes go with its epoch. Nothing
- * rests on kernels being deterministic: a receipt's name covers the checkpoint, so all parts that
- * count were made from the same tables. A stale worker's receipt is thus as good as any other, and
- * its files still win only by being named in a report of the present epoch.
+ * rests on kernels being deterministic: a receipt's name covers the checkpoint and all else that a
+ * kernel is given, so all parts that count were made from the same data. A stale worker's receipt
+ * is thus as good as any other, and its files still win only by being named in a report of the
+ * present epoch.
  */
 public final class Receipts {
   private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
@@ -82,12 +84,17 @@ public final class Receipts {
     return count.get();
   }
 
-  /** Called for every round. Empty unless it is a pass that begins at a checkpoint. */
-  public Optional<OfPass> begin(RoundCommand command) {
+  /**
+   * Called for every round. Empty unless it is a pass that begins at a checkpoint.
+   *
+   * @param unsaved a hash of what its kernels can read, and neither the checkpoint nor the load
+   *     fixes
+   */
+  public Optional<OfPass> begin(RoundCommand command, LongSupplier unsaved) {
     Optional<OfPass> pass =
         command.numbered() || latest.isEmpty()
             ? Optional.empty()
-            : Optional.of(new OfPass(command, restored, latest.getAsLong()));
+            : Optional.of(new OfPass(command, unsaved.getAsLong(), restored, latest.getAsLong()));
     restored = OptionalLong.empty();
     latest = restored;
     return pass;
@@ -96,11 +103,13 @@ public final class Receipts {
   /** The receipts of one pass. Safe for any thread. One that is lost costs only its task. */
   public final class OfPass {
     private final RoundCommand command;
+    private final long unsaved;
     private final OptionalLong readUnder;
     private final long writtenUnder;
 
-    private OfPass(RoundCommand command, OptionalLong readUnder, long writtenUnder) {
+    private OfPass(RoundCommand command, long unsaved, OptionalLong readUnder, long writtenUnder) {
       this.command = command;
+      this.unsaved = unsaved;
       this.readUnder = readUnder;
       this.writtenUnder = writtenUnder;
     }
@@ -160,7 +169,8 @@ public final class Receipts {
     /** It ends with an epoch, as the name of every staged file does. */
     private String locationOf(long checkpoint, int partition) {
       long key =
-          LongStream.of(checkpoint, command.round(), command.kernel(), command.writingRound())
+          LongStream.of(
+                  checkpoint, unsaved, command.round(), command.kernel(), command.writingRound())
               .reduce(Stage.hash(job, command.argument()), Stage::hash);
       String staging = command.partPrefix().substring(0, command.partPrefix().lastIndexOf('/') + 1);
       return staging
