@@ -38,7 +38,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 28 | Row numbers pass for sources or a dimension | Fixed where the lines can tell: [entry](../bugs/input/row-numbers-without-a-header.md), `AmbiguousTextTest`. Open where they are also an ordinary graph: `rowNumbersOfAShortPathAreNotTakenForSources` |
 | 29 | A list in another spelling removes nothing | Fixed: [entry](../bugs/input/removed-is-not-normalized-on-a-kept-graph.md), `KeptGraphsTest`. That seeds and removed pages are not redirected is documented and unchanged; by reading, notes count those that match nothing. A graph of 0.2.0 must be imported again |
 | 30 | Features of lake tables never ran | Not reproduced: tables from deltalake 1.5.0, written with mapping by id and by name, and after a merge, a compaction and a restore, were read rightly. No real writer was at hand for V2 checkpoints, or Iceberg's name mappings, defaults and equality deletes. Real WAT was not run |
-| 31 | Bytes changed in memory in a load of 40B links | No time: that size cannot run here. By reading, [the suspect copies are gone, and blocks have checksums](../bugs/input/small-blocks-are-read-with-zeroed-words.md) |
+| 31 | Bytes changed in memory in a load of 40B links | Not reproduced at 500M links, where runs on two and three workers gave the same bytes. The full size cannot run here. By reading, [the suspect copies are gone, and blocks have checksums](../bugs/input/small-blocks-are-read-with-zeroed-words.md) |
 | 32 | `lost_seconds` is too low | Fixed: [entry](../bugs/job-fate/lost-seconds-leave-out-outages-and-repeated-loading.md), `CostOfFaultsTest`, `StoredLoadTest`. No time for `removed_by_where` of skipped files |
 | 33 | Misleading refusals | Fixed: `RetriesTest.optionsOfTheJobsOwnNameNoResult`. A run showed the wrong advice still for seeds in Parquet; it is changed, with no test |
 | 34 | `revoke` misses copied credentials of another name | Fixed: [entry](../bugs/credentials/revoke-misses-copied-credentials-of-another-name.md), `CredentialsTest`. It exits with 1 and lists them |
@@ -73,7 +73,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 63 | A leak is taken for absent workers | No bug, by reading: nothing can tell the two apart until the room is back. The job says what it waits for, and fails if it then runs out again |
 | 64 | `plan` does not count all memory | [Fixed](../bugs/memory/plan-leaves-out-memory.md) for `--changes` and `--vertices`, and it names what it cannot count: `ForecastTest`. No time for the memory of `--distinct`, or of hashed ids in very few partitions |
 | 65 | Renumbering beyond the heap all but hangs | Fixed by [a join on disk](../bugs/memory/renumbering-beyond-the-heap-all-but-hangs.md): `StepFunctionTest` |
-| 66 | A job fails at its end for a large row or an unwritable id | Open: `InlinksTest.longSourcesDoNotFailThePublishingAtTheEnd` for a row over 4 MiB. No fix was tried. [Fixed](../bugs/output/saved-id-fails-the-job-at-its-output.md) for ids: `UnwritableIdsTest` |
+| 66 | A job fails at its end for a large row or an unwritable id | Open: `InlinksTest.longSourcesDoNotFailThePublishingAtTheEnd` for a row over 4 MiB. No fix was built. Its size is known only after the load, and a bound on ids would refuse ordinary files, so every reader would have to stream rows in pieces. [Fixed](../bugs/output/saved-id-fails-the-job-at-its-output.md) for ids: `UnwritableIdsTest` |
 | 67 | A version lost with its store holds up a drain | Fixed: [entry](../bugs/copies/drain-waits-for-a-version-that-the-store-lost.md), `TableVersionsTest.drainDoesNotWaitForAVersionThatTheStoreHasLostToo` |
 | 68 | StormCrawler stalls when its gateway dies | No bug of Tessera's, by reading the manual's account: that client opens no new stream after an error, and no server can keep a dead process's stream. No acknowledged URL is lost. Not run on Storm |
 | 69 | Three tests failed once | Fixed for `crashesWithProgressBetweenThemNeverFailAJob`, most likely by eb0e8ed4: a rare slow start left no progress between two crashes. Seeds 100 to 160 pass. The time-out of `job-that-fits-fails-for-a-neighbours-garbage` was not reproduced: untrained, on three shared cores, it held in each of three runs, in 20 to 27 s of its 240. `slow-disk-cancels-slow-crawlers-call` was [a bug](../bugs/frontier/busy-machine-cancels-slow-crawlers-call.md), now fixed |
@@ -135,11 +135,11 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 125 | An import fails if a column was saved meanwhile | No bug: one of two racing jobs fails with its cause, or the other's result would be lost. Seen in a run, and in `KeptGraphsTest.changeAndColumnThatRaceNeverBothSucceedWithOneLost` |
 | 126 | A restart during `cluster grow` waits for the new two | Fixed: [entry](../bugs/controller-disks/restart-during-growth-waits-for-all-five.md), `ControllersIT`. By reading, one with an empty disk still waits for them |
 | 127 | The ensemble's soak ended without a write | Fixed in the test, which struck while members still started: [entry](../bugs/controller-disks/soak-strikes-while-members-still-start.md). Five that never formed were not reproduced |
-| 128 | Unexplained events at 17.5B links | No time: it needs that size |
+| 128 | Unexplained events at 17.5B links | Not reproduced in two runs of 500M links without faults. It needs that size |
 | 129 | A new leader forgets failed attempts | Fixed: [entry](../bugs/job-fate/new-leader-forgets-failed-attempts.md), `JobFateTest` |
 | 130 | Checkpoints of 32,768 partitions are slow | [Fixed](../bugs/memory/progress-reports-measure-every-partition.md) for the one quadratic part that was found: `TableSizesTest` |
 | 131 | CI ran 11 fixed cases | Fixed: CI runs those in `in-ci.txt`, over 110 |
-| 132 | Five voters are only partly modelled | No time for a third epoch or growing. The run with one crash was repeated on the present model, and holds in 79.1M states |
+| 132 | Five voters are only partly modelled | Searches with a third epoch were stopped unfinished, without a violation: after 36M states with one crash, 23M with two, 125M with a constraint and 50M with a feigned end. So was one of two epochs and two crashes, one by one, after 61M. No time for growing. The run with one crash was repeated on the present model, and holds in 79.1M states |
 | 133 | Two fixes had no test | Fixed: `JobProcessesTest.jobThatFitsNoHeapFailsOnUnlikeWorkersToo`, `LimitsTest.setsOfSeedsReserveRoomForTheRowOfEachPage`, both seen to fail without their fixes |
 | 134 | `StoredFormatsTest` was fitted to the old bytes | Fixed: `releasedSegmentsAreReadAsTheirRows` reads them in any order |
 | 135 | `InputFuzzTest` skips more | Fixed: `linesThatEndInCrAloneAndASingleQuotedFieldAreRefused`. `CompilerDirectivesTest` is as strict, by reading |
