@@ -87,7 +87,7 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
   }
 
   private RecordSink sampleOf(Split split) {
-    return new EdgeRecords.TextIds(split, Columns.LINKS, options, Hindsight.NONE, _ -> {});
+    return new TextEdgeRecords(split, Columns.LINKS, options, Hindsight.NONE, _ -> {});
   }
 
   private TableLog.Query query(Optional<Long> since) {
@@ -107,7 +107,7 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
         ? new GeneratedEdges(split.location()).read(split, columns, sink)
         : read(
             split,
-            new EdgeRecords.NumericIds(split, options.asRead(columns), options, hindsight, sink));
+            new NumericEdgeRecords(split, options.asRead(columns), options, hindsight, sink));
   }
 
   @Override
@@ -115,8 +115,7 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
     return isGenerated(split)
         ? new GeneratedEdges(split.location()).readText(split, columns, options.group(sink))
         : read(
-            split,
-            new EdgeRecords.TextIds(split, options.asRead(columns), options, hindsight, sink));
+            split, new TextEdgeRecords(split, options.asRead(columns), options, hindsight, sink));
   }
 
   private boolean isGenerated(Split split) {

@@ -1,31 +1,21 @@
 package tessera.formats.edges;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.FileInput;
-import tessera.api.Output;
-import tessera.api.Row;
 import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions.Filter;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.RuleCounts.Count;
-import tessera.formats.records.BadRecordLog;
 import tessera.formats.records.BatchFields;
-import tessera.formats.records.FormatOption;
-import tessera.formats.records.InputKind;
-import tessera.formats.records.LineParser;
-import tessera.formats.records.MatrixMarket;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
@@ -33,8 +23,12 @@ import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
 import tessera.formats.records.ValueType;
 
-/** Turns the records of one split into edges, with {@link NumericIds} or {@link TextIds}. */
-abstract sealed class EdgeRecords implements RecordSink {
+/**
+ * Turns the records of one split into edges, with {@link NumericEdgeRecords} or {@link
+ * TextEdgeRecords}.
+ */
+abstract sealed class EdgeRecords implements RecordSink
+    permits NumericEdgeRecords, TextEdgeRecords {
   /** See {@link EdgeOptions#savesWeights}. */
   private static final double UNUSABLE_WEIGHT = -1;
 
@@ -86,7 +80,7 @@ abstract sealed class EdgeRecords implements RecordSink {
 
   private final long[] removed = new long[Count.values().length];
 
-  private EdgeRecords(Split split, Columns kind, EdgeOptions options, Hindsight hindsight) {
+  EdgeRecords(Split split, Columns kind, EdgeOptions options, Hindsight hindsight) {
     this.hindsight = hindsight;
     this.split = split;
     this.kind = kind;
@@ -124,7 +118,7 @@ abstract sealed class EdgeRecords implements RecordSink {
   public final Selection select(Schema schema) {
     ColumnChoice choice =
         new ColumnChoice(
-            schema, kind, requestedOf(schema), this instanceof TextIds, options, rules);
+            schema, kind, requestedOf(schema), this instanceof TextEdgeRecords, options, rules);
     Selection selection = choice.select();
     if (hindsight.versions().isPresent() && schema.format() == Schema.Format.PARQUET) {
       // The first pass has no use for the links, which are most of the bytes.
@@ -396,7 +390,7 @@ abstract sealed class EdgeRecords implements RecordSink {
   public List<String> adviceFor(String line) {
     List<String> advice = new ArrayList<>();
     String[] values = line.substring(1, line.length() - 1).strip().split("[ \t,]+", -1);
-    if (this instanceof NumericIds && !line.matches("\"[-0-9.\\s,]*\"")) {
+    if (this instanceof NumericEdgeRecords && !line.matches("\"[-0-9.\\s,]*\"")) {
       advice.add(
           kind.areEdges() || kind == Columns.VERTICES
               ? "if the ids are not numbers, add --ids text"
@@ -437,355 +431,5 @@ abstract sealed class EdgeRecords implements RecordSink {
     }
     // Adding zero turns a weight of -0.0 into 0.0. A value is kept as it is.
     return kind.mayHaveWeight() ? number + 0.0 : number;
-  }
-
-  /** For ids that are numbers. */
-  static final class NumericIds extends EdgeRecords {
-    private EdgeReader.Sink sink;
-    private final long[] sources = new long[RecordBatch.CAPACITY];
-    private final long[] targets = new long[RecordBatch.CAPACITY];
-    private final double[] weights = new double[RecordBatch.CAPACITY];
-    private final long[] vertices = new long[RecordBatch.CAPACITY];
-    private int edgeCount;
-    private int vertexCount;
-    private long source;
-    private boolean sourceIsNegative;
-    private boolean lastIsNegative;
-    private ValueType sourceType = ValueType.TEXT;
-
-    private final @Nullable Redirects redirects;
-    private final byte[] idBytes = new byte[Long.BYTES];
-    private final ByteSlice slice = new ByteSlice();
-    private @Nullable NumericLines csvLines;
-
-    NumericIds(
-        Split split, Columns kind, EdgeOptions options, Hindsight hindsight, EdgeReader.Sink sink) {
-      super(split, kind, options, hindsight);
-      this.sink = sink;
-      redirects = hindsight.redirects().orElse(null);
-    }
-
-    @Override
-    ByteSlice sourceOf(RecordBatch batch, int record) {
-      return bytesOf(readId(batch, record, 0));
-    }
-
-    private ByteSlice bytesOf(long id) {
-      ByteBuffer.wrap(idBytes).putLong(id);
-      return slice.set(idBytes, 0, Long.BYTES);
-    }
-
-    /** Returns how many it replaced. */
-    private int redirect(long[] ids, int count) {
-      int replaced = 0;
-      for (int i = 0; redirects != null && i < count; i++) {
-        if (redirects.follow(bytesOf(ids[i]))) {
-          ids[i] = ByteBuffer.wrap(slice.array()).getLong(slice.offset());
-          replaced++;
-        }
-      }
-      return replaced;
-    }
-
-    @Override
-    public boolean hasNumericIds() {
-      return true;
-    }
-
-    @Override
-    public void beginMatrix(MatrixMarket matrix, String location) {
-      if (!kind.areEdges() || options.rows()) {
-        super.beginMatrix(matrix, location);
-      }
-      if (redirects != null) {
-        throw FormatOption.REDIRECTS.refusal(location, InputKind.MATRIX_MARKET);
-      }
-      MatrixEntries entries = new MatrixEntries(matrix, location, seen, sink);
-      sink = entries;
-      if (split.start() == 0) {
-        entries.addVertices();
-      }
-    }
-
-    @Override
-    ReadSummary summary(RecordFiles.Result read) {
-      seen.missingEntries -= sink instanceof MatrixEntries ? read.badRecords().count() : 0;
-      return super.summary(read);
-    }
-
-    @Override
-    public Optional<LineParser> lineParser(Separators separators, int comment, BadRecordLog log) {
-      fields.comment = comment;
-      return usualLayout && redirects == null
-          ? Optional.of(
-              new NumericLines(
-                  kind,
-                  emptyFields(separators),
-                  hasNumber || rules.isFirst(),
-                  rules.isEarlier(),
-                  sink,
-                  split.bytes(),
-                  fields,
-                  seen,
-                  log))
-          : Optional.empty();
-    }
-
-    @Override
-    public int takePlainCsv(byte[] text, int start, int limit, byte delimiter, BadRecordLog log) {
-      if (!plainCsv || redirects != null) {
-        return start;
-      }
-      if (csvLines == null) {
-        csvLines =
-            new NumericLines(
-                kind,
-                NumericLines.EmptyFields.NONE,
-                /* mayHaveWeight= */ false,
-                rules.isEarlier(),
-                sink,
-                split.bytes(),
-                fields,
-                seen,
-                log);
-      }
-      return csvLines.takePlainCsv(text, start, limit, delimiter);
-    }
-
-    private NumericLines.EmptyFields emptyFields(Separators separators) {
-      if (separators == Separators.BLANKS || rules.isFirst()) {
-        return NumericLines.EmptyFields.NONE;
-      }
-      return options.relativeWeights() && hasNumber && kind.areEdges()
-          ? NumericLines.EmptyFields.BAD
-          : NumericLines.EmptyFields.BAD_BEFORE_OTHERS;
-    }
-
-    @Override
-    void setSource(RecordBatch batch, int record) {
-      source = readId(batch, record, 0);
-      sourceType = batch.column(0).type;
-      sourceIsNegative = lastIsNegative;
-    }
-
-    @Override
-    boolean addEdge(RecordBatch batch, int record, double number) {
-      if (kind.areEdges()) {
-        targets[edgeCount] = readId(batch, record, 1);
-        note(batch.column(1).type, targets[edgeCount], lastIsNegative);
-      } else {
-        targets[edgeCount] = sourceIsNegative ? -1 : 0;
-      }
-      note(sourceType, source, sourceIsNegative);
-      sources[edgeCount] = source;
-      weights[edgeCount++] = number;
-      return true;
-    }
-
-    @Override
-    void addVertex() {
-      note(sourceType, source, sourceIsNegative);
-      vertices[vertexCount++] = source;
-    }
-
-    @Override
-    void flush(RecordBatch batch) {
-      redirect(sources, edgeCount);
-      redirect(vertices, vertexCount);
-      count(Count.REDIRECTED, redirect(targets, edgeCount));
-      if (edgeCount > 0) {
-        sink.accept(sources, targets, weights, edgeCount);
-      }
-      if (vertexCount > 0) {
-        sink.acceptVertices(vertices, vertexCount);
-      }
-      edgeCount = 0;
-      vertexCount = 0;
-    }
-
-    private long readId(RecordBatch batch, int record, int index) {
-      RecordBatch.Column ids = batch.column(index);
-      if (ids.type == ValueType.REAL) {
-        lastIsNegative = ids.reals[record] < 0;
-        return ids.wholeNumber(record);
-      } else if (ids.type != ValueType.TEXT) {
-        lastIsNegative = ids.integers[record] < 0 && ids.type != ValueType.UINT64;
-        return ids.integers[record];
-      }
-      long id = fields.idIn(batch.bytes(), ids.starts[record], ids.ends[record]);
-      if (fields.fault() != LineFields.Fault.NONE) {
-        throw new BadRecordException(fields.validIds());
-      }
-      lastIsNegative = fields.isNegative();
-      return id;
-    }
-
-    private void note(ValueType type, long id, boolean negative) {
-      switch (type) {
-        case INT32 -> seen.add(Row.Type.INT32, id);
-        case UINT32 -> seen.add(Row.Type.UINT32, id);
-        case INT64 -> seen.add(Row.Type.INT64, id);
-        case UINT64 -> seen.add(Row.Type.UINT64, id);
-        case REAL -> seen.add(id < 0 && !negative ? Row.Type.UINT64 : Row.Type.INT64, id);
-        default -> fields.noteAccepted(id, negative);
-      }
-    }
-  }
-
-  /** For ids that are any bytes. */
-  static final class TextIds extends EdgeRecords {
-    private static final Pattern ID = Pattern.compile("\\S+\\s*");
-    private static final Pattern ID_AND_VALUE = Pattern.compile("\\S+\\s+[0-9][-+.0-9eE]*\\s*");
-    private static final Pattern MAY_START_WITH_ID = Pattern.compile("#[^#\\s]");
-
-    /**
-     * What JSON, Python, Spark and PostgreSQL make of a list, which is not {@code [::1]} or a GUID.
-     */
-    private static final Pattern LIST =
-        Pattern.compile(
-            "(?s)\\[]|\\{}|[\\[{](?![\\[{]\\w)([\"'].*|.*(,|://).*[\\]}]|[0-9]+[,\\]}])");
-
-    private final TextEdgeBuilder edges;
-    private final EdgeReader.TextSink sink;
-
-    TextIds(
-        Split split,
-        Columns kind,
-        EdgeOptions options,
-        Hindsight hindsight,
-        EdgeReader.TextSink sink) {
-      super(split, kind, options, hindsight);
-      this.sink = sink;
-      boolean written = kind.areEdges() || kind == Columns.VERTICES;
-      edges =
-          new TextEdgeBuilder(
-              kind == Columns.VALUES ? Optional.empty() : options.grouping(),
-              kind != Columns.VALUES && options.links().reading().normalize(),
-              hindsight.redirects(),
-              written ? options.outputFormat() : Output.Format.BINARY,
-              sink);
-      edges.onlyLooksUp = !written;
-    }
-
-    @Override
-    ByteSlice sourceOf(RecordBatch batch, int record) {
-      return edges.page(
-          batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
-    }
-
-    @Override
-    ReadSummary summary(RecordFiles.Result read) {
-      count(Count.REMOVED_BY_NORMALIZE, edges.noUrls);
-      count(Count.REDIRECTED, edges.redirected);
-      count(Count.REMOVED_BY_GROUPING, edges.withinGroups);
-      return super.summary(read);
-    }
-
-    @Override
-    void setSource(RecordBatch batch, int record) {
-      if (batch.isFirstLine(record) && looksLikeHeader(batch, record)) {
-        throw new BadRecordException("an edge (to read this line as one, add --columns 0,1)");
-      }
-      edges.printable = batch.isPrintable();
-      edges.setSource(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
-    }
-
-    @Override
-    boolean addEdge(RecordBatch batch, int record, double number) {
-      if (!kind.areEdges()) {
-        edges.addValue(number);
-        return true;
-      }
-      RecordBatch.Column ids = batch.column(1);
-      byte first = batch.bytes()[ids.starts[record]];
-      if ((first == '[' || first == '{') && isList(batch, record)) {
-        throw new BadRecordException(
-            "one target, and not a list of them (lists are read from Parquet and JSON lines, and from text with --rows)");
-      }
-      return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
-    }
-
-    private boolean isList(RecordBatch batch, int record) {
-      return !rules.isEarlier() && !isTyped && LIST.matcher(textOf(batch, record, 1)).matches();
-    }
-
-    @Override
-    public LineParser inFrontOf(LineParser general, Separators separators, int comment) {
-      boolean plain = options.rows() || (usualLayout && !needsThirdField);
-      if (!plain || !kind.areEdges() || edges.rewrites) {
-        return general;
-      }
-      boolean spaces = separators == Separators.BLANKS || separators == Separators.TABS_IF_ANY;
-      return new PlainTextLines(
-          options.rows(), spaces, comment, options.outputFormat(), general, sink);
-    }
-
-    @Override
-    public boolean mayBeHeader(List<String> words) {
-      return !kind.areEdges() || EdgeColumnNames.sourceAndTarget(words).isPresent();
-    }
-
-    @Override
-    public boolean hasTextIds() {
-      return kind.areEdges();
-    }
-
-    /** A list of ids is typed or pasted, and a space that names another page would go unnoticed. */
-    @Override
-    public boolean refusesBareSpaces() {
-      return (kind == Columns.IDS || kind == Columns.WEIGHTED_IDS) && !rules.isEarlier();
-    }
-
-    @Override
-    boolean takeRejectedTarget() {
-      return edges.takeRejectedTarget();
-    }
-
-    @Override
-    void addVertex() {
-      edges.addVertex();
-    }
-
-    @Override
-    void flush(RecordBatch batch) {
-      edges.flush(batch.bytes());
-    }
-
-    @Override
-    public boolean keepsSpaces() {
-      return kind == Columns.VALUES && !rules.isFirst();
-    }
-
-    /** An id that is only looked up does no harm if the line was meant as a comment. */
-    @Override
-    public boolean isComment(byte[] text, int start, int end) {
-      String line = new String(text, start, end - start, StandardCharsets.ISO_8859_1);
-      boolean isRecord =
-          ((kind == Columns.IDS || kind == Columns.WEIGHTED_IDS) && ID.matcher(line).matches())
-              || ((kind == Columns.VALUES
-                      || (kind == Columns.WEIGHTED_IDS
-                          && MAY_START_WITH_ID.matcher(line).lookingAt()))
-                  && ID_AND_VALUE.matcher(line).matches());
-      seen.doubtfulComments |= !isRecord && MAY_START_WITH_ID.matcher(line).lookingAt();
-      return !isRecord;
-    }
-
-    /** Without this, a forgotten {@code --header} would silently add two vertices. */
-    private boolean looksLikeHeader(RecordBatch batch, int record) {
-      return kind.areEdges()
-          && !batch.exploded
-          && split.settings().columns().isEmpty()
-          && split.settings().header() == FileInput.Header.ABSENT
-          && !isTyped
-          && split.settings().syntax().headerLine().isEmpty()
-          && EdgeColumnNames.areSourceAndTarget(
-              textOf(batch, record, 0), textOf(batch, record, 1), rules);
-    }
-
-    private static String textOf(RecordBatch batch, int record, int index) {
-      int start = batch.column(index).starts[record];
-      int length = batch.column(index).ends[record] - start;
-      return new String(batch.bytes(), start, length, StandardCharsets.ISO_8859_1);
-    }
   }
 }

@@ -254,9 +254,9 @@ public record EdgeSurvey(
       EdgeOptions asWritten = options.ungrouped();
       EdgeRecords sink =
           textIds
-              ? new EdgeRecords.TextIds(
+              ? new TextEdgeRecords(
                   split, options.asRead(columns), asWritten, Hindsight.NONE, this::take)
-              : new EdgeRecords.NumericIds(
+              : new NumericEdgeRecords(
                   split, options.asRead(columns), asWritten, Hindsight.NONE, numbers());
       sink.chosen =
           chosen -> {

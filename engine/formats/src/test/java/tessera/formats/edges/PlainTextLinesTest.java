@@ -165,7 +165,7 @@ class PlainTextLinesTest {
     for (Split split : records.split(input, splitBytes)) {
       List<String> targets = new ArrayList<>();
       EdgeRecords sink =
-          new EdgeRecords.TextIds(
+          new TextEdgeRecords(
               split, kind, options, Hindsight.NONE, edges -> describe(edges, targets, found));
       BadRecords bad =
           records.read(split, generalAlone ? withoutOwnParser(sink) : sink).badRecords();

@@ -1,0 +1,171 @@
+package tessera.formats.edges;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import tessera.api.BadRecordException;
+import tessera.api.ByteSlice;
+import tessera.api.FileInput;
+import tessera.api.Output;
+import tessera.core.input.Split;
+import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.edges.RuleCounts.Count;
+import tessera.formats.records.LineParser;
+import tessera.formats.records.RecordBatch;
+import tessera.formats.records.RecordFiles;
+
+/** The edges of one split, with ids that are any bytes. */
+final class TextEdgeRecords extends EdgeRecords {
+  private static final Pattern ID = Pattern.compile("\\S+\\s*");
+  private static final Pattern ID_AND_VALUE = Pattern.compile("\\S+\\s+[0-9][-+.0-9eE]*\\s*");
+  private static final Pattern MAY_START_WITH_ID = Pattern.compile("#[^#\\s]");
+
+  /**
+   * What JSON, Python, Spark and PostgreSQL make of a list, which is not {@code [::1]} or a GUID.
+   */
+  private static final Pattern LIST =
+      Pattern.compile("(?s)\\[]|\\{}|[\\[{](?![\\[{]\\w)([\"'].*|.*(,|://).*[\\]}]|[0-9]+[,\\]}])");
+
+  private final TextEdgeBuilder edges;
+  private final EdgeReader.TextSink sink;
+
+  TextEdgeRecords(
+      Split split,
+      Columns kind,
+      EdgeOptions options,
+      Hindsight hindsight,
+      EdgeReader.TextSink sink) {
+    super(split, kind, options, hindsight);
+    this.sink = sink;
+    boolean written = kind.areEdges() || kind == Columns.VERTICES;
+    edges =
+        new TextEdgeBuilder(
+            kind == Columns.VALUES ? Optional.empty() : options.grouping(),
+            kind != Columns.VALUES && options.links().reading().normalize(),
+            hindsight.redirects(),
+            written ? options.outputFormat() : Output.Format.BINARY,
+            sink);
+    edges.onlyLooksUp = !written;
+  }
+
+  @Override
+  ByteSlice sourceOf(RecordBatch batch, int record) {
+    return edges.page(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
+  }
+
+  @Override
+  ReadSummary summary(RecordFiles.Result read) {
+    count(Count.REMOVED_BY_NORMALIZE, edges.noUrls);
+    count(Count.REDIRECTED, edges.redirected);
+    count(Count.REMOVED_BY_GROUPING, edges.withinGroups);
+    return super.summary(read);
+  }
+
+  @Override
+  void setSource(RecordBatch batch, int record) {
+    if (batch.isFirstLine(record) && looksLikeHeader(batch, record)) {
+      throw new BadRecordException("an edge (to read this line as one, add --columns 0,1)");
+    }
+    edges.printable = batch.isPrintable();
+    edges.setSource(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
+  }
+
+  @Override
+  boolean addEdge(RecordBatch batch, int record, double number) {
+    if (!kind.areEdges()) {
+      edges.addValue(number);
+      return true;
+    }
+    RecordBatch.Column ids = batch.column(1);
+    byte first = batch.bytes()[ids.starts[record]];
+    if ((first == '[' || first == '{') && isList(batch, record)) {
+      throw new BadRecordException(
+          "one target, and not a list of them (lists are read from Parquet and JSON lines, and from text with --rows)");
+    }
+    return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
+  }
+
+  private boolean isList(RecordBatch batch, int record) {
+    return !rules.isEarlier() && !isTyped && LIST.matcher(textOf(batch, record, 1)).matches();
+  }
+
+  @Override
+  public LineParser inFrontOf(LineParser general, Separators separators, int comment) {
+    boolean plain = options.rows() || (usualLayout && !needsThirdField);
+    if (!plain || !kind.areEdges() || edges.rewrites) {
+      return general;
+    }
+    boolean spaces = separators == Separators.BLANKS || separators == Separators.TABS_IF_ANY;
+    return new PlainTextLines(
+        options.rows(), spaces, comment, options.outputFormat(), general, sink);
+  }
+
+  @Override
+  public boolean mayBeHeader(List<String> words) {
+    return !kind.areEdges() || EdgeColumnNames.sourceAndTarget(words).isPresent();
+  }
+
+  @Override
+  public boolean hasTextIds() {
+    return kind.areEdges();
+  }
+
+  /** A list of ids is typed or pasted, and a space that names another page would go unnoticed. */
+  @Override
+  public boolean refusesBareSpaces() {
+    return (kind == Columns.IDS || kind == Columns.WEIGHTED_IDS) && !rules.isEarlier();
+  }
+
+  @Override
+  boolean takeRejectedTarget() {
+    return edges.takeRejectedTarget();
+  }
+
+  @Override
+  void addVertex() {
+    edges.addVertex();
+  }
+
+  @Override
+  void flush(RecordBatch batch) {
+    edges.flush(batch.bytes());
+  }
+
+  @Override
+  public boolean keepsSpaces() {
+    return kind == Columns.VALUES && !rules.isFirst();
+  }
+
+  /** An id that is only looked up does no harm if the line was meant as a comment. */
+  @Override
+  public boolean isComment(byte[] text, int start, int end) {
+    String line = new String(text, start, end - start, StandardCharsets.ISO_8859_1);
+    boolean isRecord =
+        ((kind == Columns.IDS || kind == Columns.WEIGHTED_IDS) && ID.matcher(line).matches())
+            || ((kind == Columns.VALUES
+                    || (kind == Columns.WEIGHTED_IDS
+                        && MAY_START_WITH_ID.matcher(line).lookingAt()))
+                && ID_AND_VALUE.matcher(line).matches());
+    seen.doubtfulComments |= !isRecord && MAY_START_WITH_ID.matcher(line).lookingAt();
+    return !isRecord;
+  }
+
+  /** Without this, a forgotten {@code --header} would silently add two vertices. */
+  private boolean looksLikeHeader(RecordBatch batch, int record) {
+    return kind.areEdges()
+        && !batch.exploded
+        && split.settings().columns().isEmpty()
+        && split.settings().header() == FileInput.Header.ABSENT
+        && !isTyped
+        && split.settings().syntax().headerLine().isEmpty()
+        && EdgeColumnNames.areSourceAndTarget(
+            textOf(batch, record, 0), textOf(batch, record, 1), rules);
+  }
+
+  private static String textOf(RecordBatch batch, int record, int index) {
+    int start = batch.column(index).starts[record];
+    int length = batch.column(index).ends[record] - start;
+    return new String(batch.bytes(), start, length, StandardCharsets.ISO_8859_1);
+  }
+}
