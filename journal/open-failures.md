@@ -9,19 +9,16 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - `restore --jar` [cannot check codecs that are written by hand](decisions/schemas.md).
 - If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
 - `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
-- These are refused: `IS NULL` on a struct, and Common Crawl's names in `graph load`.
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
 - At the upgrade, a backup of the only controller's files from 0.2.0 passes for the original until a worker that knows better is heard. A clone of a whole block device, with the same addresses, passes for its original.
 - On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
 - Holders outside a serving job look for their files only every 5 s. A backup's `_MANIFEST` need not get three copies on HDFS.
 - After `chown -R` a cluster takes itself for a copy, and leaves files behind.
 - The dashboard was once seen to say that a starting worker has no part in its job.
-- `removed_by_where` leaves out the links of files that were skipped.
 
 ## Other leads
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
-- Spark's times in ORC may be in its JVM's zone.
 - **Seen:** `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. The cause is not known.
 - A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.

@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -425,6 +426,20 @@ class LinkRulesTest {
         .hasMessageContaining("weight");
     assertThatThrownBy(() -> rank("--input=links --seeds=other.jsonl"))
         .hasMessageContaining("weight");
+  }
+
+  @Test
+  @Tag("known-bug")
+  void structCanBeTestedForNull() {
+    tester.file(
+        "log.jsonl", "{\"src\":1,\"dst\":2,\"error\":{\"code\":5}}\n{\"src\":3,\"dst\":4}\n");
+    Function<String, JobResult> without =
+        column -> tester.run(PageRank::new, "--input=log.jsonl", "--where=" + column + " IS NULL");
+
+    assertThat(without.apply("error.code").byKey()).containsOnlyKeys("3", "4");
+    // It should give the same.
+    assertThatThrownBy(() -> without.apply("error").byKey())
+        .hasMessageContaining("name its member");
   }
 
   @Test

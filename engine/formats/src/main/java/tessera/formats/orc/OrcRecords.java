@@ -3,11 +3,20 @@ package tessera.formats.orc;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.TimeZone;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -25,10 +34,17 @@ import org.apache.hadoop.hive.ql.exec.vector.StructColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.TimestampColumnVector;
 import org.apache.hadoop.hive.ql.exec.vector.VectorizedRowBatch;
 import org.apache.orc.CompressionKind;
+import org.apache.orc.DataReader;
 import org.apache.orc.OrcFile;
+import org.apache.orc.OrcProto;
 import org.apache.orc.Reader;
 import org.apache.orc.RecordReader;
+import org.apache.orc.StripeInformation;
 import org.apache.orc.TypeDescription;
+import org.apache.orc.impl.DataReaderProperties;
+import org.apache.orc.impl.InStream;
+import org.apache.orc.impl.OrcCodecPool;
+import org.apache.orc.impl.RecordReaderUtils;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.formats.records.BadRecordLog;
@@ -90,6 +106,11 @@ public final class OrcRecords implements RecordFormat {
     private final boolean[] included;
     private int row;
 
+    /** By the first row of each stripe that has been begun: see {@link #begin}. */
+    private final NavigableMap<Long, Integer> epochOffsetSeconds = new TreeMap<>(Map.of(0L, 0));
+
+    private int offsetSecondsOfBatch;
+
     Stripes(OpenSplit input, Reader reader) {
       this.input = input;
       this.reader = reader;
@@ -125,14 +146,64 @@ public final class OrcRecords implements RecordFormat {
               .options()
               .include(included)
               .range(input.split.start(), input.split.end() - input.split.start());
-      try (RecordReader stripes = decode(input, () -> reader.rows(wanted))) {
+      try (RecordReader stripes = decode(input, () -> begin(wanted))) {
         for (long number = stripes.getRowNumber(); decode(input, () -> stripes.nextBatch(rows)); ) {
+          offsetSecondsOfBatch =
+              Objects.requireNonNull(epochOffsetSeconds.floorEntry(number)).getValue();
           for (row = 0; row < rows.size; row++) {
             feeder.add(++number);
           }
         }
       }
       feeder.finish();
+    }
+
+    /**
+     * A timestamp counts the seconds from the start of 2015 in its writer's zone, and the library
+     * makes that a time on the writer's clock. Spark means the instant, which the clock does not
+     * tell in the hour that autumn repeats. So the library is told that the zone is UTC, which
+     * leaves a fixed offset.
+     */
+    private RecordReader begin(Reader.Options wanted) throws IOException {
+      if (!reader.hasMetadataValue("org.apache.spark.version")) {
+        return reader.rows(wanted);
+      }
+      DataReader file =
+          RecordReaderUtils.createDefaultDataReader(
+              DataReaderProperties.builder()
+                  .withCompression(
+                      InStream.options()
+                          .withCodec(OrcCodecPool.getCodec(reader.getCompressionKind()))
+                          .withBufferSize(reader.getCompressionSize()))
+                  .withFileSystem(fileSystemOf(input))
+                  .withPath(new Path("/file"))
+                  .build());
+      InvocationHandler inUtc =
+          (self, method, arguments) -> {
+            Object result =
+                method.getName().equals("clone") ? self : method.invoke(file, arguments);
+            if (!(result instanceof OrcProto.StripeFooter footer)) {
+              return result;
+            }
+            noteZone(
+                (StripeInformation) arguments[0],
+                TimeZone.getTimeZone(footer.getWriterTimezone()).toZoneId());
+            return footer.toBuilder().setWriterTimezone("UTC").build();
+          };
+      Object proxy =
+          Proxy.newProxyInstance(
+              DataReader.class.getClassLoader(), new Class<?>[] {DataReader.class}, inUtc);
+      return reader.rows(wanted.dataReader((DataReader) proxy));
+    }
+
+    private void noteZone(StripeInformation stripe, ZoneId zone) {
+      long firstRow =
+          reader.getStripes().stream()
+              .filter(each -> each.getOffset() < stripe.getOffset())
+              .mapToLong(StripeInformation::getNumberOfRows)
+              .sum();
+      epochOffsetSeconds.put(
+          firstRow, LocalDate.of(2015, 1, 1).atStartOfDay(zone).getOffset().getTotalSeconds());
     }
 
     private void describe(TypeDescription struct, String prefix, String list, List<Integer> above) {
@@ -167,6 +238,7 @@ public final class OrcRecords implements RecordFormat {
     private final class Vector implements RowFeeder.Cell {
       private final ColumnVector values;
       private final boolean floats;
+      private final boolean inWritersZone;
       private @Nullable ListColumnVector list;
 
       Vector(Column column) {
@@ -179,6 +251,7 @@ public final class OrcRecords implements RecordFormat {
           }
         }
         values = at;
+        inWritersZone = column.type.getCategory() == TypeDescription.Category.TIMESTAMP;
         floats = column.type.getCategory() == TypeDescription.Category.FLOAT;
         for (TypeDescription type = column.type; type != null; type = type.getParent()) {
           included[type.getId()] = true;
@@ -216,7 +289,10 @@ public final class OrcRecords implements RecordFormat {
               into.times[index] = Instant.ofEpochSecond(days.vector[at] * 86_400);
           case LongColumnVector whole -> into.integers[index] = whole.vector[at];
           case TimestampColumnVector time when into.type == ValueType.TIME ->
-              into.times[index] = time.asScratchTimestamp(at).toInstant();
+              into.times[index] =
+                  time.asScratchTimestamp(at)
+                      .toInstant()
+                      .minusSeconds(inWritersZone ? offsetSecondsOfBatch : 0);
           case DecimalColumnVector exact when into.type == ValueType.REAL ->
               into.setDecimal(index, exact.vector[at].getHiveDecimal().bigDecimalValue());
           case DoubleColumnVector real when into.type == ValueType.REAL -> {
@@ -235,21 +311,23 @@ public final class OrcRecords implements RecordFormat {
     return !values.noNulls && values.isNull[values.isRepeating ? 0 : at];
   }
 
+  private static RawLocalFileSystem fileSystemOf(OpenSplit input) {
+    return new RawLocalFileSystem() {
+      @Override
+      public FSDataInputStream open(Path path) {
+        return new FSDataInputStream(new Bytes(input.bytesFrom(0)));
+      }
+    };
+  }
+
   private static Reader open(OpenSplit input) throws IOException {
-    var oneFile =
-        new RawLocalFileSystem() {
-          @Override
-          public FSDataInputStream open(Path path) {
-            return new FSDataInputStream(new Bytes(input.bytesFrom(0)));
-          }
-        };
     return decode(
         input,
         () ->
             OrcFile.createReader(
                 new Path("/file"),
                 OrcFile.readerOptions(new Configuration(false))
-                    .filesystem(oneFile)
+                    .filesystem(fileSystemOf(input))
                     .maxLength(input.fileBytes)
                     .useUTCTimestamp(true)
                     .convertToProlepticGregorian(true)));
