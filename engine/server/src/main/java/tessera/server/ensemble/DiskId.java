@@ -5,9 +5,11 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.metadata.KnownDisks;
@@ -17,10 +19,15 @@ import tessera.net.cluster.DurableFiles;
  * An id beside ZooKeeper's files, which changes whenever they are seen to have lost their past. A
  * copy of the files gets a new one, since it may be a backup: no copy keeps a file's inode and time
  * of change, even one that is written over the original. A snapshot of the whole device does.
+ *
+ * <p>Each start leaves a new empty mark, so that the files differ from any earlier backup, whose
+ * logs may never change again. The record of the inodes is written last, and alone decides: a start
+ * that is killed before that has changed nothing.
  */
 final class DiskId {
   private static final Logger LOG = LoggerFactory.getLogger(DiskId.class);
-  private static final String FILE = "disk-id";
+  private static final String INODES = "disk-id-inode";
+  private static final String MARK = "disk-start-";
   private static final long CLOCK_STEP_MILLIS = 1000;
 
   private final Path files;
@@ -33,12 +40,12 @@ final class DiskId {
   DiskId(Path files, BooleanSupplier copied) {
     this.copied = copied;
     this.files = files;
-    file = files.resolve(FILE);
-    inode = files.resolve("disk-id-inode");
+    file = files.resolve("disk-id");
+    inode = files.resolve(INODES);
   }
 
   static boolean isIn(Path files) {
-    return Files.exists(files.resolve(FILE));
+    return Files.exists(files.resolve(INODES));
   }
 
   long get() {
@@ -47,17 +54,20 @@ final class DiskId {
 
   void load() throws IOException {
     Optional<String> saved = DurableFiles.readSealed(file);
+    String recorded = DurableFiles.readSealed(inode).orElse("");
     if (!hasSnapshot() || !logsAreIntact()) {
       renew();
-    } else if (Files.notExists(file) && Files.notExists(inode) && !copied.getAsBoolean()) {
+    } else if (Files.notExists(inode) && !copied.getAsBoolean()) {
       // Format 9 gave its disks no id.
       id = KnownDisks.upgradedId(ThreadLocalRandom.current().nextLong());
-      save();
-    } else if (saved.isPresent()
-        && DurableFiles.readSealed(inode).equals(Optional.of(presentInode()))) {
+      save(/* idToo= */ true);
+    } else if (saved.isPresent() && isOfAMark(recorded)) {
       id = Long.parseLong(saved.get());
-      // So that it differs from any earlier backup, whose logs may never change again.
-      save();
+      save(/* idToo= */ false);
+    } else if (saved.isPresent() && recorded.equals(inodeOf(file))) {
+      // Format 8 left no marks.
+      id = Long.parseLong(saved.get());
+      save(/* idToo= */ true);
     } else {
       renew();
     }
@@ -72,13 +82,22 @@ final class DiskId {
   void renew() throws IOException {
     id = KnownDisks.newId(ThreadLocalRandom.current().nextLong());
     Files.deleteIfExists(file);
-    save();
+    save(/* idToo= */ true);
   }
 
-  private void save() {
+  private void save(boolean idToo) {
     try {
-      DurableFiles.writeSealed(file, Long.toString(id));
-      DurableFiles.writeSealed(inode, presentInode());
+      if (idToo) {
+        DurableFiles.writeSealed(file, Long.toString(id));
+      }
+      List<Path> earlier = marks();
+      Path mark = Files.createTempFile(files, MARK, "");
+      DurableFiles.sync(mark);
+      DurableFiles.sync(files);
+      DurableFiles.writeSealed(inode, inodesWith(mark));
+      for (Path each : earlier) {
+        Files.delete(each);
+      }
     } catch (IOException e) {
       // A member whose disk is full must still tell the others how far its history reaches.
       LOG.debug("the disk may get another id at the next start: {}", e.toString());
@@ -105,7 +124,26 @@ final class DiskId {
     return any;
   }
 
-  private String presentInode() throws IOException {
+  private boolean isOfAMark(String recorded) throws IOException {
+    for (Path mark : marks()) {
+      if (recorded.equals(inodesWith(mark))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<Path> marks() throws IOException {
+    try (Stream<Path> all = Files.list(files)) {
+      return all.filter(each -> each.getFileName().toString().startsWith(MARK)).toList();
+    }
+  }
+
+  private String inodesWith(Path mark) throws IOException {
+    return inodeOf(file) + " " + inodeOf(mark);
+  }
+
+  private static String inodeOf(Path file) throws IOException {
     return Files.getAttribute(file, "unix:ino") + " " + Files.getAttribute(file, "unix:ctime");
   }
 }

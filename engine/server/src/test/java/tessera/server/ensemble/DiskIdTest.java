@@ -89,6 +89,39 @@ class DiskIdTest {
     assertThat(KnownDisks.predatesFormat10(load())).isFalse();
   }
 
+  @Test
+  void startThatEndsBeforeItsLastWriteKeepsTheId() throws IOException {
+    loadWithoutTheLastWrite();
+
+    assertThat(load()).isEqualTo(-77);
+  }
+
+  @Test
+  void upgradeThatEndsBeforeItsLastWriteStillHasTheDiskOfFormat9() throws IOException {
+    Files.delete(id);
+    Files.delete(files.resolve("disk-id-inode"));
+    loadWithoutTheLastWrite();
+
+    assertThat(load()).matches(KnownDisks::predatesFormat10);
+  }
+
+  @Test
+  void recordOfAnEarlierStartGivesANewId() throws IOException {
+    byte[] earlier = Files.readAllBytes(files.resolve("disk-id-inode"));
+    assertThat(load()).isEqualTo(-77);
+    Files.write(files.resolve("disk-id-inode"), earlier);
+
+    assertThat(load()).isNotEqualTo(-77);
+  }
+
+  private void loadWithoutTheLastWrite() throws IOException {
+    Path draft = Files.createDirectory(files.resolve("disk-id-inode.draft"));
+    Path obstacle = Files.createFile(draft.resolve("obstacle"));
+    var _ = load();
+    Files.delete(obstacle);
+    Files.delete(draft);
+  }
+
   private long load() throws IOException {
     DiskId disk = new DiskId(files, () -> false);
     disk.load();
