@@ -25,7 +25,7 @@ It reads the files that it inherited, but builds on none: a job saves all again 
 It never withdraws a claim on an output that it inherited. With an outside ZooKeeper, the servers' addresses stand in for the disks, and every upgrade begins a fork, since earlier releases recorded none.
 
 Earlier releases recorded no disks. Their state counts as copied if its stamp or its log was last changed after ZooKeeper's last transaction. The stamp alone was tried first, and an independent check beat that with two passes of rsync. Taking every upgrade for a fork would be simpler, but would leave every cluster's files behind once.
-A `chown -R` of a stopped cluster looks like a copy too, which costs only room.
+A `chown -R` of a stopped cluster looks like a copy too, which costs only room. It changes only the times of change, just as writing a backup over the files does, and that must count as a copy.
 
 ## What is left
 

@@ -8,7 +8,7 @@ Date: 2027-01-09. Status: fixed.
 
 **The cause.** A listing that failed or came 0.5 s late counted as having found every file, and so did all in the next 5 s.
 
-**The fix.** Such a member reports that it could not look. A serving job then builds on none of those files, and writes their contents again from memory. The copies are not called bad, since a restore may need them. A fixed wait of 3 s was tried first, and broke two tests that allow a hung disk 1 s. So the wait grows with the bytes that would be written again. Holders outside the job still look only every 5 s.
+**The fix.** Such a member reports that it could not look. A serving job then builds on none of those files, and writes their contents again from memory. The copies are not called bad, since a restore may need them. A fixed wait of 3 s was tried first, and broke two tests that allow a hung disk 1 s. So the wait grows with the bytes that would be written again. Holders outside the job still look only every 5 s. A member has and checks a copy of every file, so a loss takes its disk as a third.
 
 **The test.** `CopiesTest.updateIsNotAcknowledgedOnTopOfLostFilesWhoseListingIsLate`, seen to fail without the fix.
 

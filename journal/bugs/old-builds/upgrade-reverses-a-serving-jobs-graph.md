@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** `GraphInput.from` reads more options than it did, and the one load under the earlier rules obeyed them.
 
-**Fix.** That load leaves out the rules for links, the text ids that they imply, `--separator`, `--comment` and `--changes-since`. By the code, a job's own `--graph` or `--into`, or a value that is invalid for the new option, still fails the job with that cause.
+**Fix.** That load leaves out the rules for links, the text ids that they imply, `--separator`, `--comment` and `--changes-since`. A job's own `--graph` or `--into` needed [another fix](upgrade-fails-a-job-for-its-own-options.md).
 
 **Test.** `GraphInputTest`. Both of its tests failed without the fix.
 

@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.util.List;
 import java.util.Optional;
+import tessera.internal.AddedOptions;
 
 /**
  * Files of records, and how to read them.
@@ -142,7 +143,7 @@ public record FileInput(
         options.flag("--csv"),
         options.choice("--csv-escape", "quote", "backslash").equals(Optional.of("backslash")),
         options.integer("--max-bad-records", 0, Long.MAX_VALUE, 0),
-        Syntax.from(options));
+        Syntax.from(AddedOptions.among(options)));
   }
 
   /** Other files, to be read in the same way. */

@@ -17,6 +17,7 @@ import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.Grouping;
 import tessera.formats.edges.LinkRules;
+import tessera.internal.AddedOptions;
 
 /**
  * Where edges come from and how they will be used.
@@ -78,7 +79,7 @@ public record GraphInput(
       return new Changes(
           options.optionalLocations("--changes"),
           options.optionalLocation("--removed"),
-          options
+          AddedOptions.among(options)
               .optionalText("--changes-since")
               .map(_ -> options.integer("--changes-since", 0, Long.MAX_VALUE, 0)));
     }
@@ -103,8 +104,8 @@ public record GraphInput(
       options.describe("--ids", "64-bit numbers by default, or any strings, such as URLs.");
       String usual =
           options.optionalText("--by").isPresent()
-                  || options.flag("--normalize")
-                  || options.number("--internal-weight", 0, 1000, 1) != 1
+                  || AddedOptions.among(options).flag("--normalize")
+                  || AddedOptions.among(options).number("--internal-weight", 0, 1000, 1) != 1
               ? "text"
               : "numbers";
       return options.choice("--ids", "numbers", "text").orElse(usual).equals("text")
@@ -217,7 +218,8 @@ public record GraphInput(
    */
   public static GraphInput from(Options options, Use use) {
     options.describe("--graph", "A graph that the cluster keeps, in place of --input.");
-    Optional<String> source = options.optionalText("--graph");
+    Options added = AddedOptions.among(options);
+    Optional<String> source = added.optionalText("--graph");
     if (source.isPresent() && !options.optionalLocations("--input").isEmpty()) {
       throw new BadInputException(
           "give --graph or --input, and not both; further links go in --changes");
@@ -235,11 +237,11 @@ public record GraphInput(
             Ids.from(options),
             EdgeOptions.NONE
                 .withRows(options.flag("--rows"))
-                .withLinks(LinkRules.from(options))
+                .withLinks(LinkRules.from(added))
                 .withIdChoice(idChoice(options)),
             Changes.from(options),
             new Kept(
-                source, List.of(), use == Use.SAVE ? List.of() : into(options), Optional.empty()));
+                source, List.of(), use == Use.SAVE ? List.of() : into(added), Optional.empty()));
     options.describe(
         "--columns", "SOURCE,TARGET[,WEIGHT], by name or position from 0. TARGET may be a list.");
     options.describe("--vertices", "Further vertices, one id a line.");

@@ -8,7 +8,6 @@ import tessera.internal.Schema;
 /**
  * One epoch of a job: who takes part, and who owns what.
  *
- * @param pathsByName whether the paths in its arguments are resolved by name alone
  * @param savesInput whether its checkpoints hold its input
  * @param schemas in which the job has saved its values
  * @param staging the number of the job's claim on its output directory
@@ -22,7 +21,7 @@ import tessera.internal.Schema;
 public record EpochPlan(
     long job,
     JobSpec spec,
-    boolean pathsByName,
+    ArgumentRules argumentRules,
     boolean savesInput,
     Map<String, Schema> schemas,
     long staging,

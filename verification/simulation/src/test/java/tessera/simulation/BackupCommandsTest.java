@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Controller;
 import tessera.api.TableRequest;
 import tessera.core.backup.BackupClient;
+import tessera.core.backup.BackupDirectory;
+import tessera.core.spi.FileStore;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Request;
 import tessera.testkit.world.World;
@@ -66,6 +72,31 @@ class BackupCommandsTest extends ServingCluster {
               .hasMessageContaining("letters, digits");
           assertThat(backups.directory().files().list(checkpoints)).isEmpty();
         });
+  }
+
+  @Test
+  void backupIsNotCompletedByAManifestWithTooFewCopies() {
+    FileStore sound = terminal.backups().directory().files();
+    InvocationHandler makesOneCopy =
+        (_, method, arguments) -> {
+          if (method.getName().equals("createIrreplaceable")) {
+            throw new IOException("too few copies");
+          }
+          return method.invoke(sound, arguments);
+        };
+    var files =
+        (FileStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileStore.class}, makesOneCopy);
+    var backups =
+        new BackupClient(new BackupDirectory(files, BACKUP), terminal, Duration.ofSeconds(10));
+
+    terminal.run(
+        () ->
+            assertThatThrownBy(() -> backups.backUp(8, "job", Request.BackUp.Kind.JOB))
+                .hasMessage("too few copies"));
+
+    assertThat(world.shared().exists(BACKUP + "/_MANIFEST")).isFalse();
   }
 
   @Test

@@ -945,6 +945,19 @@ public class CopiesTest {
   }
 
   @Test
+  void filesOfAJobThatIsCancelledWhileNobodyHasTheMountAreRemovedLater() {
+    start(3, 0, 0);
+    serve(Cluster.CHECKPOINTS);
+    cluster.machines().forEach(machine -> machine.setMounted(false));
+    var _ = ask(new Request.Cancel("job", Optional.empty()));
+    world.eventQueue().runFor(OUTAGE);
+
+    cluster.machines().forEach(machine -> machine.setMounted(true));
+
+    await(() -> world.shared().filesUnder(Cluster.CHECKPOINTS).isEmpty());
+  }
+
+  @Test
   void servingJobIsRestoredWithoutALiveExecutorThatHasLostItsMount() {
     start(4, 0, 0);
     serve(Cluster.CHECKPOINTS);

@@ -10,6 +10,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.RepeatedTest;
+import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -52,6 +54,21 @@ class RecordedInputTest {
     world.eventQueue().runFor(60 * SECOND);
     assertThat(read).isEmpty();
     cluster.machines().forEach(machine -> machine.setMounted(true));
+
+    finishes(job);
+    assertThat(read).containsExactly("a", "b");
+  }
+
+  @RepeatedTest(60)
+  void leaderMayLoseItsMountAtAnyMomentOfAJobsStart(RepetitionInfo moment) {
+    Submission job = jobOn(DAYS);
+    world.eventQueue().runFor(5 * SECOND);
+    world.shared().health().setSlowness(20);
+    job.submit();
+    world.eventQueue().runFor(moment.getCurrentRepetition() * SECOND / 50);
+    leader().setMounted(false);
+    world.eventQueue().runFor(10 * SECOND);
+    leader().setMounted(true);
 
     finishes(job);
     assertThat(read).containsExactly("a", "b");

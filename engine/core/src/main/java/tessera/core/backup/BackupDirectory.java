@@ -117,7 +117,10 @@ public record BackupDirectory(FileStore files, String location) {
       var named = stored.backup.manifest().files().stream().map(Manifest.SavedFile::name).toList();
       new DatasetDirectory(files, data).sweep(Long.MAX_VALUE, named);
       VersionedFile manifest = new VersionedFile(Term.FORMAT, Wire.encode(Stored.class, stored));
-      files.write(data + "/" + MANIFEST, manifest.encode(SIGNATURE));
+      try (FileStore.Writer staged = files.createIrreplaceable(data + "/" + MANIFEST)) {
+        staged.write(manifest.encode(SIGNATURE));
+        staged.commit();
+      }
       if (files.describe(data + STARTED).isPresent()) {
         for (String stray : strays) {
           new DatasetDirectory(files, stray).remove();

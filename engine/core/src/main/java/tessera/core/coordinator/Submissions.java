@@ -361,7 +361,7 @@ final class Submissions {
           Optional.empty(),
           resumed,
           metadata.context.get(),
-          new DriverMessage.PastInput(metadata.resolvesPathsByName(), metadata.hasSavedInput()),
+          new DriverMessage.PastInput(metadata.argumentRules(), metadata.hasSavedInput()),
           refuse,
           record);
     }
@@ -488,7 +488,9 @@ final class Submissions {
     Claims.Known known = new Claims.Known(new HashMap<>(), new ArrayList<>(), new ArrayList<>());
     for (JobRun job : jobs.all()) {
       if (job.state().stopped()) {
-        known.stopped().add(job.metadata().job().staging());
+        if (!term.sharesClaim(job.metadata().job().staging())) {
+          known.stopped().add(job.metadata().job().staging());
+        }
         if (job.state() == JobState.FAILED && job.metadata().publication.get().isPresent()) {
           known.committing().add(job.metadata().job().staging());
         }

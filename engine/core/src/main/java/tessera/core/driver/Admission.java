@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -98,9 +99,19 @@ public record Admission(Environment environment) {
         request
             .spec()
             .withVolumes(request.spec().volumes().expectedOf(environment.files().mounts(), inputs));
-    checkFiles(located, given, arguments, request, leader);
-    List<String> inferred =
-        request.hasSaved() ? List.of() : arguments.infer(InputProvider.reader(environment.files()));
+    List<String> inferred;
+    try {
+      checkFiles(located, given, arguments, request, leader);
+      inferred =
+          request.hasSaved()
+              ? List.of()
+              : arguments.infer(InputProvider.reader(environment.files()));
+    } catch (BadInputException | NoSuchFileException e) {
+      if (!request.input().saved()) {
+        InputVolumes.requireStillMounted(located.volumes(), inputs, environment.files());
+      }
+      throw e;
+    }
     JobSpec spec = located.plusInferred(inferred);
     Declarations job = inferred.isEmpty() ? given : Declarations.of(spec, environment.jobs());
     Schemas schemas =
@@ -195,7 +206,7 @@ public record Admission(Environment environment) {
 
   private static Arguments argumentsOf(DriverMessage.Admit request) {
     JobSpec spec = request.spec();
-    return new Arguments(spec.allArguments(), spec.directory(), request.input().pathsByName());
+    return new Arguments(spec.allArguments(), spec.directory(), request.input().argumentRules());
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */

@@ -232,7 +232,8 @@ public final class DriverEpoch {
     }
     nextStep.complete(true);
     besideLoad.forEach(leader.scope::await);
-    return new DriverMessage.Loaded(inputs, new Origin(Outline.of(job), plan.pathsByName()), saved);
+    return new DriverMessage.Loaded(
+        inputs, new Origin(Outline.of(job), plan.argumentRules()), saved);
   }
 
   /** Those that the checkpoint holds, or else those that workers are now made to write. */

@@ -23,6 +23,7 @@ import tessera.core.step.InputTable;
 import tessera.core.step.KeptInput;
 import tessera.core.step.SavedInput;
 import tessera.core.step.Steps;
+import tessera.protocol.ArgumentRules;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
@@ -106,11 +107,10 @@ public final class DriverMessage {
   /**
    * What a job that has run before knows of its input.
    *
-   * @param pathsByName see {@link Origin#pathsByName}
    * @param saved whether its checkpoint holds the input, whose files may then be gone
    */
-  public record PastInput(boolean pathsByName, boolean saved) {
-    public static final PastInput NONE = new PastInput(false, false);
+  public record PastInput(ArgumentRules argumentRules, boolean saved) {
+    public static final PastInput NONE = new PastInput(ArgumentRules.CURRENT, false);
   }
 
   /**

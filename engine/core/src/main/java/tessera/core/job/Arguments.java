@@ -25,9 +25,11 @@ import tessera.api.BadInputException;
 import tessera.api.Options;
 import tessera.api.Records;
 import tessera.core.spi.FileStore;
+import tessera.internal.AddedOptions;
+import tessera.protocol.ArgumentRules;
 
 /** A job's options, which remember what was asked of them so that the rest can be refused. */
-public final class Arguments implements Options {
+public final class Arguments implements Options, AddedOptions {
   /**
    * The command line passes on what it does not know, so misspellings of its options end up here.
    */
@@ -56,7 +58,7 @@ public final class Arguments implements Options {
 
   private final List<String> words;
   private final String directory;
-  private final boolean pathsByName;
+  private final ArgumentRules rules;
   private final BitSet used = new BitSet();
   private final Set<String> known = new TreeSet<>();
   private final Set<String> withFinalSlash = new TreeSet<>();
@@ -64,17 +66,18 @@ public final class Arguments implements Options {
   private boolean hasRelativePaths;
 
   public Arguments(List<String> words, String directory) {
-    this(words, directory, /* pathsByName= */ false);
+    this(words, directory, ArgumentRules.CURRENT);
   }
 
-  /**
-   * @param pathsByName whether paths are resolved by name alone, as for a job that began in stored
-   *     format 5, whose output must stay where it was
-   */
-  public Arguments(List<String> words, String directory, boolean pathsByName) {
-    this.pathsByName = pathsByName;
+  public Arguments(List<String> words, String directory, ArgumentRules rules) {
+    this.rules = rules;
     this.words = words;
     this.directory = directory;
+  }
+
+  @Override
+  public Options added() {
+    return rules.ownsAddedOptions() ? new Arguments(List.of(), directory) : this;
   }
 
   @Override
@@ -166,7 +169,7 @@ public final class Arguments implements Options {
     if (text.isBlank()) {
       throw new BadInputException(name + " needs a path or URI");
     }
-    if (pathsByName && !isUri(text)) {
+    if (rules.pathsByName() && !isUri(text)) {
       // By name alone, and with a host taken for the start of a relative path.
       Path path = Path.of(text.replaceFirst("^file:(//|(?=/))", ""));
       hasRelativePaths |= !path.isAbsolute();

@@ -76,7 +76,7 @@ public record Declarations(
     return of(
         spec,
         loader,
-        new Arguments(spec.allArguments(), spec.directory(), plan.pathsByName()),
+        new Arguments(spec.allArguments(), spec.directory(), plan.argumentRules()),
         new Schemas(plan.schemas()));
   }
 

@@ -2,6 +2,7 @@ package tessera.core.job;
 
 import tessera.api.BadInputException;
 import tessera.api.Options;
+import tessera.internal.AddedOptions;
 import tessera.protocol.JobSpec;
 
 /**
@@ -31,7 +32,7 @@ public record Publishing(boolean promotes, int keptVersions) {
         NO_PROMOTE, "Keeps the published version beside the live one, as for a backfill.");
     options.describe(
         "--keep-versions", "How many versions the published table keeps from now on. At first 3.");
-    if (!from(options).equals(USUAL) && !publishes) {
+    if (!from(publishes ? options : AddedOptions.among(options)).equals(USUAL) && !publishes) {
       throw new BadInputException("--no-promote and --keep-versions need --publish");
     }
   }

@@ -1,6 +1,7 @@
 package tessera.core.listing;
 
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -48,9 +49,15 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
     for (int attempt = 1; ; attempt++) {
       Mounts before = locations.isEmpty() ? Mounts.NONE : store.mounts();
       Lister lister = new Lister(store, ownStaging);
-      ListingSummary summary = list(inputs, output, lister, before);
-
-      Set<String> entrances = entrancesOf(lister.listing(Volumes.NONE));
+      ListingSummary summary;
+      Set<String> entrances;
+      try {
+        summary = list(inputs, output, lister, before);
+        entrances = entrancesOf(lister.listing(Volumes.NONE));
+      } catch (BadInputException | NoSuchFileException e) {
+        InputVolumes.requireStillMounted(ofJob, locations, store);
+        throw e;
+      }
       Collection<String> compared =
           InputVolumes.compareWithWorkers(mounted, lister, entrances, before, steps);
       Mounts after = locations.isEmpty() ? Mounts.NONE : store.mounts();

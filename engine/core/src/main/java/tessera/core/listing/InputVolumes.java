@@ -85,6 +85,16 @@ public final class InputVolumes {
     within(recorded, location).requireAllMounted(mounts);
   }
 
+  /** Before input is called bad: a mount may have gone since it was last checked. */
+  public static void requireStillMounted(Volumes ofJob, List<String> locations, FileStore files)
+      throws IOException {
+    for (String location : locations) {
+      if (location.startsWith("/")) {
+        requireMounted(ofJob, location, files.mounts());
+      }
+    }
+  }
+
   /**
    * In the driver: throws if a worker has a file system within the input that this machine lacks.
    * Returns the directories that were compared.

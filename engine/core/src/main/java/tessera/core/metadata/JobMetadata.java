@@ -16,6 +16,7 @@ import tessera.core.spi.JobLoader;
 import tessera.core.step.InputTable;
 import tessera.core.step.SavedInput;
 import tessera.core.store.Manifest;
+import tessera.protocol.ArgumentRules;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -87,9 +88,11 @@ public final class JobMetadata {
       @Since(9) Optional<Origin> origin,
       @Since(9) List<SavedInput> saved,
       @Since(9) byte[] earlier) {
-    /** For a serving job: see {@link Origin#pathsByName}. */
-    public boolean resolvesPathsByName() {
-      return origin.map(Origin::pathsByName).orElse(!loaded.isEmpty());
+    /** For a serving job: those under which it began. */
+    public ArgumentRules argumentRules() {
+      return new ArgumentRules(
+          origin.map(Origin::pathsByName).orElse(!loaded.isEmpty()),
+          earlier.length > 0 || origin.filter(Origin::ownsAddedOptions).isPresent());
     }
 
     public Inputs inEpoch(long other) {
@@ -357,9 +360,12 @@ public final class JobMetadata {
     return inputs.get().filter(_ -> !hasUnsavedInput()).map(Inputs::epoch);
   }
 
-  /** See {@link Origin#pathsByName}. */
-  public boolean resolvesPathsByName() {
-    return job().serves() && inputs.get().filter(Inputs::resolvesPathsByName).isPresent();
+  public ArgumentRules argumentRules() {
+    return inputs
+        .get()
+        .filter(_ -> job().serves())
+        .map(Inputs::argumentRules)
+        .orElse(ArgumentRules.CURRENT);
   }
 
   public boolean hasPinned(long version) {

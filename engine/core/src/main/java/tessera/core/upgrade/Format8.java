@@ -56,7 +56,7 @@ public final class Format8 {
     return new JobMetadata.Inputs(
         old.epoch(),
         loaded,
-        origin.map(each -> new Origin(each.outline, each.firstRules)),
+        origin.map(each -> new Origin(each.outline, each.firstRules, true)),
         List.of(),
         loaded.isEmpty() ? new byte[0] : earlier.encode());
   }

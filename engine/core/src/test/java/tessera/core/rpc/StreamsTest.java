@@ -10,6 +10,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.core.spi.FakeConnection;
 import tessera.core.spi.ImmediateScheduler;
+import tessera.protocol.ArgumentRules;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Message.Envelope;
@@ -25,7 +26,7 @@ class StreamsTest {
       new EpochPlan(
           1,
           null,
-          false,
+          ArgumentRules.CURRENT,
           false,
           Map.of(),
           0,

@@ -1,6 +1,7 @@
 package tessera.server.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.core.metadata.KnownDisks;
@@ -53,6 +55,18 @@ class DiskIdTest {
     }
 
     assertThat(load()).isNotEqualTo(-77);
+  }
+
+  @Test
+  @Tag("known-bug")
+  void changeOfOwnerDoesNotMakeACopy() throws IOException {
+    Object changed = Files.getAttribute(id, "unix:ctime");
+    while (changed.equals(Files.getAttribute(id, "unix:ctime"))) {
+      Files.setOwner(id, Files.getOwner(id));
+    }
+
+    long loaded = load();
+    assertThrows(AssertionError.class, () -> assertThat(loaded).isEqualTo(-77));
   }
 
   @Test

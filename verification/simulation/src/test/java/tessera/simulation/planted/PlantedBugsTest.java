@@ -159,7 +159,7 @@ class PlantedBugsTest {
               Simulation.FIRST_DEPOSED_LEADER_SEED),
           new PlantedBug(
               "a backup that overlooks the checkpoint of a job that is not running",
-              "core/coordinator/BackupRequests",
+              "core/coordinator/Backup",
               "job.dataset().recorded()",
               "job.dataset().recorded().filter(_ -> job.state().name().equals(\"RUNNING\"))",
               "BackupsAreExact",

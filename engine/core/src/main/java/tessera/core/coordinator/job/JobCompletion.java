@@ -182,7 +182,7 @@ final class JobCompletion {
       directories.addAll(sharedDirectories());
     }
     metadata.events.flush(changes);
-    storageCleanup.list(changes, directories, this::stopped);
+    storageCleanup.list(changes, directories, metadata.spec().volumes(), this::stopped);
     metadata.term.write(changes);
   }
 
@@ -209,7 +209,7 @@ final class JobCompletion {
     }
     metadata.erase(changes);
     if (mayRunAgain() && !sharedDirectories().isEmpty()) {
-      storageCleanup.list(changes, sharedDirectories(), () -> {});
+      storageCleanup.list(changes, sharedDirectories(), metadata.spec().volumes(), () -> {});
     }
   }
 

@@ -199,7 +199,7 @@ public final class Jobs {
     return new EpochPlan(
         metadata.id,
         metadata.spec(),
-        metadata.resolvesPathsByName(),
+        metadata.argumentRules(),
         metadata.savesInput(),
         metadata.schemas.get().orElse(Schemas.NONE).byUse(),
         metadata.job().staging(),

@@ -13,6 +13,8 @@ import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Store;
 import tessera.core.store.StoreLayout;
 import tessera.core.task.Scope;
+import tessera.protocol.Since;
+import tessera.protocol.Volumes;
 
 /**
  * Removes the directories that stopped jobs and unfinished admissions leave in shared storage. They
@@ -37,7 +39,7 @@ public final class StorageCleanup {
    */
   private static final int CLAIM_REMOVALS = 20;
 
-  private record Listed(List<String> directories) {}
+  private record Listed(List<String> directories, @Since(10) Volumes volumes) {}
 
   private final Environment environment;
   private final Term term;
@@ -53,8 +55,7 @@ public final class StorageCleanup {
 
   /** Takes up what earlier leaders did not finish. */
   void inherit() {
-    term.inheritedUnder(KEY, Listed.class)
-        .forEach((key, listed) -> remove(key, listed.directories, () -> {}));
+    term.inheritedUnder(KEY, Listed.class).forEach((key, listed) -> remove(key, listed, () -> {}));
   }
 
   /**
@@ -63,9 +64,12 @@ public final class StorageCleanup {
    * @param tried runs after the first attempt to remove them, whether or not that worked, or once
    *     that has taken too long
    */
-  void list(Term.Changes changes, List<String> directories, Runnable tried) {
+  void list(Term.Changes changes, List<String> directories, Volumes ofJob, Runnable tried) {
+    List<String> above =
+        directories.stream().flatMap(each -> Volumes.upFrom(each).stream()).toList();
+    Listed listed = new Listed(directories, ofJob.only(above::contains));
     String key = KEY + term.nextStamp();
-    changes.put(key, Listed.class, new Listed(directories));
+    changes.put(key, Listed.class, listed);
     CompletableFuture<Boolean> over = new CompletableFuture<>();
     Runnable once =
         () -> {
@@ -73,15 +77,15 @@ public final class StorageCleanup {
             tried.run();
           }
         };
-    changes.then(() -> remove(key, directories, once));
+    changes.then(() -> remove(key, listed, once));
     changes.then(() -> environment.scheduler().schedule(PATIENCE, () -> scope.post(once)));
   }
 
   /** Adds to a write the commit of a failed job that is being forgotten. */
   void listCommit(Term.Changes changes, OutputDirectory output) {
     String key = COMMIT_KEY + term.nextStamp();
-    List<String> staging = List.of(output.staging());
-    changes.put(key, Listed.class, new Listed(staging));
+    Listed staging = new Listed(List.of(output.staging()), Volumes.NONE);
+    changes.put(key, Listed.class, staging);
     changes.then(() -> remove(key, staging, () -> {}));
   }
 
@@ -91,18 +95,17 @@ public final class StorageCleanup {
    */
   public PendingClaim listClaim(String staging, Runnable recorded) {
     PendingClaim claim = new PendingClaim(staging);
-    term.write(
-        new Term.Changes().put(claim.key, Listed.class, new Listed(claim.staging)), recorded);
+    term.write(new Term.Changes().put(claim.key, Listed.class, claim.staging), recorded);
     return claim;
   }
 
   /** A claim on an output that no recorded job owns yet. */
   public final class PendingClaim {
     private final String key = CLAIM_KEY + term.nextStamp();
-    private final List<String> staging;
+    private final Listed staging;
 
     private PendingClaim(String staging) {
-      this.staging = List.of(staging);
+      this.staging = new Listed(List.of(staging), Volumes.NONE);
     }
 
     /** Keeps the directory, with the write that records its job. */
@@ -119,18 +122,18 @@ public final class StorageCleanup {
     scope.abort();
   }
 
-  private void remove(String key, List<String> directories, Runnable tried) {
+  private void remove(String key, Listed listed, Runnable tried) {
     // A copy that was on its way to a store may arrive after the first removal.
-    int usual = directories.stream().anyMatch(StoreLayout::isJobDirectory) ? 2 : 1;
-    remove(key, directories, key.startsWith(CLAIM_KEY) ? CLAIM_REMOVALS : usual, tried);
+    int usual = listed.directories.stream().anyMatch(StoreLayout::isJobDirectory) ? 2 : 1;
+    remove(key, listed, key.startsWith(CLAIM_KEY) ? CLAIM_REMOVALS : usual, tried);
   }
 
-  private void remove(String key, List<String> directories, int times, Runnable tried) {
+  private void remove(String key, Listed listed, int times, Runnable tried) {
     scope.start(
         "tidy",
         () -> {
           try {
-            for (String directory : directories) {
+            for (String directory : listed.directories) {
               if (key.startsWith(COMMIT_KEY)) {
                 OutputDirectory.ofStaging(environment.files(), directory).finishInterruptedCommit();
               } else if (OutputDirectory.isStaged(directory)) {
@@ -139,10 +142,14 @@ public final class StorageCleanup {
                 removeCheckpoints(new DatasetDirectory(environment.files(), directory));
               }
             }
-            scope.post(() -> removeLater(key, directories, times - 1));
+            for (String directory : listed.directories) {
+              // Without its mount, a directory only seems to be gone.
+              listed.volumes.requireMounted(directory, environment.files().mounts());
+            }
+            scope.post(() -> removeLater(key, listed, times - 1));
           } catch (IOException | RuntimeException e) {
-            LOG.warn("cannot remove {}: {}", directories, e.toString());
-            scope.post(() -> removeLater(key, directories, times));
+            LOG.warn("cannot remove {}: {}", listed.directories, e.toString());
+            scope.post(() -> removeLater(key, listed, times));
           }
           scope.post(tried);
         });
@@ -158,13 +165,11 @@ public final class StorageCleanup {
     }
   }
 
-  private void removeLater(String key, List<String> directories, int times) {
+  private void removeLater(String key, Listed listed, int times) {
     if (times == 0) {
       term.write(new Term.Changes().delete(key));
     } else {
-      environment
-          .scheduler()
-          .schedule(RETRY_DELAY, () -> remove(key, directories, times, () -> {}));
+      environment.scheduler().schedule(RETRY_DELAY, () -> remove(key, listed, times, () -> {}));
     }
   }
 }

@@ -1,0 +1,355 @@
+package tessera.core.coordinator;
+
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import tessera.core.backup.BackupContents;
+import tessera.core.coordinator.assignment.Assignment;
+import tessera.core.coordinator.catalog.Catalog;
+import tessera.core.coordinator.checkpoint.SavedHistory;
+import tessera.core.coordinator.job.JobRun;
+import tessera.core.coordinator.job.Jobs;
+import tessera.core.driver.DriverMessage;
+import tessera.core.driver.program.History;
+import tessera.core.health.HealthLedger;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.store.Dataset;
+import tessera.core.store.DatasetDirectory;
+import tessera.core.store.FileCopier.Place;
+import tessera.core.store.Manifest;
+import tessera.core.store.PathCheck;
+import tessera.core.store.Store;
+import tessera.core.store.StoreCopy;
+import tessera.core.store.StoreDirectories;
+import tessera.core.store.StoreLayout;
+import tessera.core.task.TickClock;
+import tessera.core.task.Ticks;
+import tessera.internal.volume.Volume;
+import tessera.protocol.ArgumentRules;
+import tessera.protocol.Failure;
+import tessera.protocol.Fault;
+import tessera.protocol.JobSpec;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.protocol.TableInfo;
+import tessera.protocol.Volumes;
+import tessera.protocol.Wire;
+
+/**
+ * The leader's side of one restore. Runs on the event loop.
+ *
+ * <pre>
+ * copying into a staged dataset --all copies durable--> recording --> done
+ *        `--the name is taken, or the backup is damaged--> refused
+ * </pre>
+ */
+final class Restore extends BackupOperation {
+  /** Between a restored job's admissions while a store is down. Polls then show the reason. */
+  private static final int OUTAGE_TICKS = 5 * Ticks.PER_SECOND;
+
+  private final Term term;
+  private final TickClock clock;
+  private final StoreDirectories directories;
+  private final Catalog catalog;
+  private final HealthLedger health;
+  private final Jobs jobs;
+  private final Submissions submissions;
+
+  private final Request.Restore request;
+  private final BackupContents backup;
+
+  /** Taken out of a job's manifest, and kept only until the restore has ended. */
+  private History history = History.EMPTY;
+
+  private final int otherBytes;
+
+  /** Its id becomes that of a restored job. */
+  private final Dataset dataset;
+
+  /** Why the job's last admission failed, if a store was out of reach. */
+  private String outage = "";
+
+  private long nextAdmissionTick;
+  private final Optional<PathCheck> pathCheck;
+
+  /** Present once the store of a table or a graph has been made ready. */
+  private Optional<Volumes> storeVolumes = Optional.empty();
+
+  Restore(
+      Request.Restore request,
+      byte[] encoded,
+      Store store,
+      Term term,
+      TickClock clock,
+      StoreDirectories directories,
+      Catalog catalog,
+      HealthLedger health,
+      Jobs jobs,
+      Submissions submissions) {
+    super(store);
+    this.term = term;
+    this.clock = clock;
+    this.directories = directories;
+    this.catalog = catalog;
+    this.health = health;
+    this.jobs = jobs;
+    this.submissions = submissions;
+    this.request = request;
+    BackupContents whole = Wire.decode(BackupContents.class, encoded);
+    if (whole.subject() instanceof BackupContents.Job && whole.data().isPresent()) {
+      history = History.decode(whole.manifest().history());
+      backup =
+          new BackupContents(
+              whole.subject(), whole.data().map(each -> each.withHistory(new byte[0])));
+    } else {
+      backup = whole;
+    }
+    otherBytes = encoded.length - (int) history.bytes();
+    dataset = store.create();
+    Place destination =
+        backup.subject() instanceof BackupContents.Job job
+            ? Place.ofJob(dataset.id(), job.spec())
+            : new Place(dataset.id(), "");
+    copies.copy(backup.manifest(), new Place(0, request.location()), destination, false);
+    pathCheck =
+        backup.subject() instanceof BackupContents.Job job
+            ? pathCheckFor(job.spec())
+            : Optional.empty();
+  }
+
+  @Override
+  void advance() {
+    Optional<Reply> early =
+        switch (backup.subject()) {
+          case BackupContents.Job job -> checkJob(job);
+          case BackupContents.Table _ ->
+              checkName("published table", catalog.isTaken(request.name()));
+          case BackupContents.Graph _ ->
+              checkName("kept graph", catalog.keptInputs.isTaken(request.name()));
+        };
+
+    pathCheck.ifPresent(check -> check.advance(clock.now()));
+    if (early.isPresent()) {
+      finish(early.get());
+    } else if (pathCheck.filter(PathCheck::isFoundByNone).isPresent()) {
+      finish(Reply.error(pathCheck.flatMap(PathCheck::problem).orElseThrow()));
+    } else if (copies.unreadableSource().isPresent()) {
+      finish(
+          Reply.badInput(
+              "the backup is damaged, or the workers cannot see it: "
+                  + copies.unreadableSource().get()));
+    } else if (lackOfWorkers().isEmpty()
+        && pathCheck.stream().allMatch(PathCheck::isFoundByAll)
+        && clock.now() >= nextAdmissionTick) {
+      switch (backup.subject()) {
+        case BackupContents.Job job ->
+            copies.result(term.nextStamp()).ifPresent(saved -> recordJob(job, saved));
+        case BackupContents.Table table ->
+            copies
+                .result(dataset.id())
+                .filter(this::copyToStore)
+                .ifPresent(
+                    saved ->
+                        record(
+                            changes ->
+                                catalog.restore(request.name(), origin(), table, saved, changes)));
+        case BackupContents.Graph graph ->
+            copies
+                .result(dataset.id())
+                .filter(this::copyToStore)
+                .ifPresent(
+                    saved ->
+                        record(
+                            changes ->
+                                catalog.keptInputs.add(
+                                    request.name(), graph.pieces(), saved, changes)));
+      }
+    }
+  }
+
+  /** Returns whether the table or graph may be recorded: its store has it, or it has none. */
+  private boolean copyToStore(Manifest saved) {
+    if (request.store().isEmpty()) {
+      return true;
+    }
+    String directory = new StoreLayout(request.store(), origin()).kept(dataset.id());
+    if (storeVolumes.isPresent()) {
+      return dataset.copyTo(directory, storeVolumes.get(), saved).covers(saved.id());
+    }
+    nextAdmissionTick = Long.MAX_VALUE;
+    outage = "waiting for the store";
+    directories.makeParentOf(
+        directory,
+        request.volumes(),
+        made -> {
+          storeVolumes = Optional.of(made);
+          outage = "";
+          nextAdmissionTick = 0;
+        },
+        problem -> {
+          outage = "waiting for the store: " + problem;
+          nextAdmissionTick = clock.now() + OUTAGE_TICKS;
+        });
+    return false;
+  }
+
+  /** A job is recorded first, perhaps by an earlier leader. */
+  @Override
+  Optional<StoreCopy> awaitedCopy() {
+    Optional<Dataset> restored =
+        outcome.isEmpty()
+            ? Optional.of(dataset)
+            : jobs.named(request.name())
+                .filter(job -> job.metadata().spec().submission() == request.id())
+                .map(JobRun::dataset)
+                .filter(its -> its.recorded().isPresent());
+    return restored.flatMap(Dataset::storeCopy).filter(copy -> !copy.covers(0));
+  }
+
+  /** A directory on a network file system lies under no bare mount point, and needs none. */
+  private Optional<PathCheck> pathCheckFor(JobSpec spec) {
+    Volume volume = spec.volumes().byDirectory().get(spec.checkpoints());
+    return backup.manifest().files().stream()
+        .findFirst()
+        .filter(_ -> volume != null && !volume.shared())
+        .map(
+            file ->
+                new PathCheck(
+                    store, DatasetDirectory.sharedLocation(spec).orElseThrow(), file.name()));
+  }
+
+  /** The reply, while a jar is missing. Both are asked about, since that keeps them. */
+  Optional<Reply> checkJars() {
+    if (!(backup.subject() instanceof BackupContents.Job job)) {
+      return Optional.empty();
+    }
+    Optional<Reply> aboutFormer =
+        request.formerJar().map(job.spec()::withJar).flatMap(submissions::checkJar);
+    return submissions.checkJar(job.spec()).or(() -> aboutFormer);
+  }
+
+  /** The reply, if the restore is done already or cannot be done. */
+  private Optional<Reply> checkJob(BackupContents.Job job) {
+    Optional<Reply> missingTable =
+        job.fixedTables().entrySet().stream()
+            .filter(each -> each.getValue() > 0 && latestVersion(each.getKey()) == 0)
+            .map(Map.Entry::getKey)
+            .min(Comparator.naturalOrder())
+            .map("the job reads the published table %s; restore that first"::formatted)
+            .map(Reply::badInput);
+    return submissions.checkNameToRestore(job.spec()).or(() -> missingTable);
+  }
+
+  private Optional<Reply> checkName(String kind, boolean taken) {
+    String name = request.name();
+    if (submissions.hasRestoredTable(name, request.id())) {
+      return Optional.of(new Reply.Accepted());
+    }
+    return taken && !request.overwrite()
+        ? Optional.of(
+            Reply.badInput(
+                "there is a %s named %s already; add --overwrite, or choose another name"
+                    .formatted(kind, name)))
+        : Optional.empty();
+  }
+
+  /** Stands where a table names its job. */
+  private String origin() {
+    return "restore-" + Long.toHexString(request.id());
+  }
+
+  private long latestVersion(String table) {
+    return catalog.latest(table).map(TableInfo::version).orElse(0L);
+  }
+
+  private Optional<String> lackOfWorkers() {
+    int needed = backup.subject() instanceof BackupContents.Job job ? job.spec().minWorkers() : 1;
+    int present = health.eligible().size();
+    return present >= Math.max(1, needed)
+        ? Optional.empty()
+        : Optional.of("waiting for workers: it needs " + needed + " and has " + present);
+  }
+
+  @Override
+  String problem() {
+    return lackOfWorkers()
+        .or(() -> awaitedCopy().filter(StoreCopy::isStalled).map(StoreCopy::describeWait))
+        .or(() -> pathCheck.flatMap(PathCheck::problem))
+        .orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
+  }
+
+  private void recordJob(BackupContents.Job job, Manifest checkpoint) {
+    JobMetadata.Owners owners = Assignment.first(health.eligible(), job.spec().partitions());
+    writing = true;
+    // Drains must wait from now, although the job is not yet listed.
+    unpin = dataset.pin(checkpoint);
+    History saved = history;
+    BiConsumer<JobMetadata, Term.Changes> state =
+        (metadata, changes) -> {
+          if (backup.data().isPresent()) {
+            metadata.owners.set(owners, changes);
+            byte[] paged = SavedHistory.restore(metadata, saved, changes);
+            metadata.checkpoint.set(checkpoint.withHistory(paged), changes);
+            restoreInputs(job, metadata, changes);
+          }
+        };
+    ArgumentRules rules =
+        job.inputs().map(JobMetadata.Inputs::argumentRules).orElse(ArgumentRules.CURRENT);
+    var input = new DriverMessage.PastInput(rules, checkpoint.hasInput());
+    var declared =
+        new DriverMessage.Restoring(
+            backup.outline(),
+            job.schemas().filter(_ -> backup.data().isPresent()),
+            request.formerJar(),
+            request.unchecked(),
+            job.replacedOutput());
+    submissions.submit(
+        job.spec(),
+        Optional.of(new Submissions.Restored(dataset.id(), declared, input, state)),
+        reply -> {
+          writing = false;
+          unpin.run();
+          if (reply instanceof Reply.Refused(Failure failure)
+              && failure.fault() instanceof Fault.Outage) {
+            // The copies are kept, and the command decides when to give up.
+            outage = failure.message();
+            nextAdmissionTick = clock.now() + OUTAGE_TICKS;
+          } else if (!(reply instanceof Reply.Busy)) {
+            finish(reply);
+          }
+        });
+  }
+
+  private void restoreInputs(BackupContents.Job job, JobMetadata metadata, Term.Changes changes) {
+    long epoch = term.nextStamp();
+    job.inputs().ifPresent(old -> metadata.inputs.set(old.inEpoch(epoch), changes));
+    Map<String, Long> versions = new TreeMap<>();
+    job.fixedTables()
+        .forEach((table, old) -> versions.put(table, old > 0 ? latestVersion(table) : 0));
+    metadata.pins.set(new JobMetadata.Pins(versions, job.lastTableVersion()), changes);
+  }
+
+  private void record(Consumer<Term.Changes> toCatalog) {
+    writing = true;
+    Term.Changes changes = new Term.Changes();
+    toCatalog.accept(changes);
+    submissions.recordRestoredTable(request.name(), request.id(), changes);
+    term.write(changes, () -> finish(new Reply.Accepted()));
+  }
+
+  @Override
+  void release() {
+    super.release();
+    dataset.abandon();
+    history = History.EMPTY;
+  }
+
+  @Override
+  long heldBytes() {
+    return otherBytes + history.bytes();
+  }
+}
