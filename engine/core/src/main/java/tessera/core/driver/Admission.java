@@ -161,9 +161,17 @@ public record Admission(Environment environment) {
               .formatted(location));
     }
     refuseLaterOutput(request, location, replaced);
+    Volumes seen = volumesOf(spec, job);
+    for (String written : List.of(location, spec.store())) {
+      if (written.startsWith("/")) {
+        spec.volumes().requireMounted(written, environment.files().mounts());
+      }
+    }
+    if (!request.input().saved()) {
+      InputVolumes.requireStillMounted(spec.volumes(), inputs, environment.files());
+    }
     return new DriverMessage.Admitted(
-        new JobMetadata.Submitted(
-            spec.withVolumes(volumesOf(spec, job)), location, claim, serves, needs),
+        new JobMetadata.Submitted(spec.withVolumes(seen), location, claim, serves, needs),
         Optional.of(
             new JobMetadata.Context(
                 arguments.hasRelativePaths(), replaced, /* listsInput= */ true)),

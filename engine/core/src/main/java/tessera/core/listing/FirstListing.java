@@ -1,7 +1,6 @@
 package tessera.core.listing;
 
 import java.io.IOException;
-import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -54,9 +53,8 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
       try {
         summary = list(inputs, output, lister, before);
         entrances = entrancesOf(lister.listing(Volumes.NONE));
-      } catch (BadInputException | NoSuchFileException e) {
+      } finally {
         InputVolumes.requireStillMounted(ofJob, locations, store);
-        throw e;
       }
       Collection<String> compared =
           InputVolumes.compareWithWorkers(mounted, lister, entrances, before, steps);

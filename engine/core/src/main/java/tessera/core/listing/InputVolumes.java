@@ -85,7 +85,7 @@ public final class InputVolumes {
     within(recorded, location).requireAllMounted(mounts);
   }
 
-  /** Before input is called bad: a mount may have gone since it was last checked. */
+  /** Before what was found is believed: a mount may have gone since it was last checked. */
   public static void requireStillMounted(Volumes ofJob, List<String> locations, FileStore files)
       throws IOException {
     for (String location : locations) {
