@@ -156,9 +156,9 @@ public record EdgeSurvey(
     if (parts.size() > 1) {
       return parts.stream().anyMatch(part -> failsWithout(absent, part));
     }
-    return condition instanceof Expression.Call call
+    return (condition instanceof Expression.Call call
             && call.operator() == Operator.OR
-            && !call.columns().allMatch(absent::contains)
+            && !call.columns().allMatch(absent::contains))
         ? failsWithout(absent, call.operands().getFirst())
             && failsWithout(absent, call.operands().getLast())
         : isNullWithout(absent, condition);
