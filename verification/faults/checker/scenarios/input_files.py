@@ -83,7 +83,7 @@ def damaged_input_files(setting):
             for number, rounds in enumerate((0, 0, 1, 3, 6)):
                 name = f"{reference.name}-{number}"
                 job = _run(cluster, files, name, reference, lambda job: damage(job, rounds))
-                noticed += "fault" in job.events.seen
+                noticed += reference is not small and "fault" in job.events.seen
         cluster.recorder.claim("check", noticed >= 3, f"{noticed} jobs met the damage")
 
         def cancel(job):
