@@ -107,7 +107,8 @@ public record Records<T>(int index, String name, Source<T> source)
 
     /**
      * The same, for records that hold whole texts. Spaces then never separate fields, and a file
-     * that lacks a column is refused.
+     * that lacks a column is refused. A record of JSON that leaves out the last of several has a
+     * smaller {@link Fields#size}.
      */
     public Source<T> asProse(Quotes quotes) {
       return new Source<>(files, columns, parser, codec, Optional.of(quotes), optionalLast);

@@ -66,8 +66,10 @@ public final class Dedup implements Job {
                   .forEach(
                       document -> {
                         long number = next[0]++;
-                        minima.read(document.text);
-                        similar.add(partition, number, minima);
+                        if (document.hasText) {
+                          minima.read(document.text);
+                          similar.add(partition, number, minima);
+                        }
                         ids.send(partition, number, number, document.id);
                       });
             });

@@ -15,13 +15,17 @@ final class Document {
   /** Valid until the next record. */
   final ByteSlice text;
 
+  /** A record of JSON may have its text under another name, so one without it matches no other. */
+  final boolean hasText;
+
   /** A null text is an empty one. */
   Document(Fields fields, GraphInput.Ids ids, Output output) {
     id = ids == GraphInput.Ids.TEXT ? copyOf(fields.getId(0)) : numberOf(fields);
     if (ids == GraphInput.Ids.TEXT) {
       output.limitingFormat().requireId(id, 0, id.length);
     }
-    text = fields.isNull(1) ? new ByteSlice() : fields.getBytes(1);
+    hasText = fields.size() > 1;
+    text = !hasText || fields.isNull(1) ? new ByteSlice() : fields.getBytes(1);
     if (id.length == 0) {
       throw new BadRecordException("a document's id is empty");
     }

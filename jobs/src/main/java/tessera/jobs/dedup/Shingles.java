@@ -104,12 +104,18 @@ final class Shingles {
     } else if (standsAlone(point)) {
       endWord();
       words[count++] = point;
-    } else if (point != DOT_ABOVE || word == 0 || (utf8[from - 1] | 0x20) != 'i') {
+    } else if (Character.isLetterOrDigit(point) || changesWord(point, utf8[from - 1])) {
       for (int letter : point < FOLDED.length ? FOLDED[point] : fold(point)) {
         word = word * ODD + letter;
       }
     }
     return at;
+  }
+
+  /** A mark cannot begin a word, and a variation selector only chooses a glyph. */
+  private boolean changesWord(int mark, byte previous) {
+    boolean selectsGlyph = (mark >= 0xfe00 && mark <= 0xfe0f) || mark >= 0xe0100;
+    return word != 0 && !selectsGlyph && (mark != DOT_ABOVE || (previous | 0x20) != 'i');
   }
 
   /** Through upper case, which makes ß and ss the same, and both sigmas, and every Turkish i. */

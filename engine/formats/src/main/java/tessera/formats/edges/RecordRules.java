@@ -135,9 +135,12 @@ final class RecordRules {
 
   /** A column of nothing but nulls is often given an integer type, so a number may be anything. */
   private Values.Type typeOf(String name) {
-    return switch (schema.field(schema.resolve("--where", name)).element()) {
+    Schema.Field field = schema.field(schema.resolve("--where", name));
+    return switch (field.element()) {
       case TIME -> Values.Type.TIME;
-      case BOOLEAN -> Values.Type.BOOLEAN;
+      // One directory's value does not show the type of its column.
+      case BOOLEAN ->
+          field.origin() == Schema.Origin.DIRECTORY ? Values.Type.ANY : Values.Type.BOOLEAN;
       default -> Values.Type.ANY;
     };
   }

@@ -9,6 +9,7 @@ import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.Fields;
+import tessera.api.FileInput;
 import tessera.api.Records;
 import tessera.formats.records.BatchFields;
 import tessera.formats.records.RecordBatch;
@@ -60,6 +61,47 @@ class ParsingSink<T> implements RecordSink {
     return source.prose().isPresent();
   }
 
+  @Override
+  public boolean keepsQuotes() {
+    return source.prose().equals(Optional.of(Records.Quotes.LITERAL));
+  }
+
+  /** A file whose header is detected is a list beside the input, to which no option need apply. */
+  @Override
+  public boolean checksComments() {
+    return source.files().syntax().comment().isEmpty()
+        && source.files().header() != FileInput.Header.DETECTED;
+  }
+
+  @Override
+  public void requireComment(RecordBatch batch) {
+    List<String> names = header.names();
+    var fields =
+        new BatchFields(header.file(), names, batch, IntStream.range(0, names.size()).toArray());
+    fields.moveTo(0);
+    if (!namesColumn(fields) && parses(fields)) {
+      throw new BadInputException(
+          "%s: the line %s may be a comment or a record; add --comment '#' if such lines are comments, or --comment with a character that starts no line if they are records"
+              .formatted(batch.placeOf(header.file(), 0), batch.show(0)));
+    }
+  }
+
+  /** As the header {@code #id text} does. */
+  private boolean namesColumn(Fields fields) {
+    return !fields.isNull(0)
+        && source.columns().stream()
+            .anyMatch(name -> fields.getString(0).equalsIgnoreCase("#" + name));
+  }
+
+  private boolean parses(Fields fields) {
+    try {
+      var _ = source.parser().apply(fields);
+      return true;
+    } catch (RuntimeException _) {
+      return false;
+    }
+  }
+
   List<String> namedColumns() {
     return source.files().columns().isEmpty() ? source.columns() : source.files().columns();
   }
@@ -67,7 +109,9 @@ class ParsingSink<T> implements RecordSink {
   @Override
   public Selection select(Schema schema) {
     List<Integer> columns = choose(schema);
-    recordsMayLackLast = source.optionalLast() && schema.format() == Schema.Format.JSON;
+    recordsMayLackLast =
+        (source.optionalLast() || (hasProse() && columns.size() > 1))
+            && schema.format() == Schema.Format.JSON;
     refusesOpenQuotes =
         schema.format() == Schema.Format.TEXT
             && source.prose().equals(Optional.of(Records.Quotes.UNKNOWN));

@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
+import tessera.core.spi.InputRules;
 import tessera.formats.records.RecordSink.Separators;
 
 /**
@@ -16,6 +17,8 @@ final class DelimitedLines implements LineParser {
   private final int comment;
   private final boolean readsNullMarker;
   private final boolean trim;
+  private final boolean unquotes;
+  private final boolean checksComments;
   private final RecordSink sink;
   private final BadRecordLog log;
   private final RecordBatch batch;
@@ -30,6 +33,7 @@ final class DelimitedLines implements LineParser {
       Separators separators,
       int guessedWidth,
       TextDialect dialect,
+      InputRules rules,
       RecordSink sink,
       BadRecordLog log) {
     this.guessedWidth = guessedWidth;
@@ -38,6 +42,8 @@ final class DelimitedLines implements LineParser {
     this.selection = selection;
     this.separators = separators;
     trim = dialect.padded() && !sink.keepsSpaces();
+    unquotes = trim && !rules.isEarlier() && !sink.keepsQuotes();
+    checksComments = !rules.isEarlier() && sink.checksComments();
     this.log = log;
     this.sink = sink;
     columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
@@ -60,7 +66,18 @@ final class DelimitedLines implements LineParser {
             && sink.skipsInnerByteOrderMarks();
     int first = marked ? start + TextWindow.BYTE_ORDER_MARK_BYTES : start;
     int next = split(text, first);
-    if (fields.count == 0 || (text[first] == comment && sink.isComment(text, first, next))) {
+    if (fields.count == 0) {
+      return next;
+    } else if (text[first] == comment && sink.isComment(text, first, next)) {
+      if (checksComments
+          && selection.accepts(fields.count)
+          && text[first + 1] != comment
+          && (text[first + 1] & 0xff) > ' ') {
+        batch.flush();
+        fill(text, next);
+        batch.locate(base + start, start, next);
+        sink.requireComment(batch);
+      }
       return next;
     }
     if (!selection.accepts(fields.count)) {
@@ -69,6 +86,28 @@ final class DelimitedLines implements LineParser {
       log.addText(base + start, selection.layout(), text, start, next);
       return next;
     }
+    if (unquotes) {
+      unquote(text, first);
+    }
+    fill(text, next);
+    batch.addLine(base + start, start, next, fields);
+    return next;
+  }
+
+  private void unquote(byte[] text, int line) {
+    for (int field = 0; field < fields.count; field++) {
+      int start = fields.starts[field];
+      if (text[start] == '"'
+          && (separators != Separators.BLANKS
+              || text[fields.ends[field]] == '\t'
+              || (start > line && text[start - 1] == '\t'))) {
+        fields.unquote(text, field);
+      }
+    }
+  }
+
+  /** Puts the fields of the line that ends before this place after the batch's last record. */
+  private void fill(byte[] text, int next) {
     int record = batch.count();
     for (int i = 0; i < columns.length; i++) {
       RecordBatch.Column column = batch.column(i);
@@ -80,8 +119,6 @@ final class DelimitedLines implements LineParser {
               || (readsNullMarker
                   && FieldRanges.isNullMarker(text, column.starts[record], column.ends[record]));
     }
-    batch.addLine(base + start, start, next, fields);
-    return next;
   }
 
   /** Finds a line's fields, of which a blank one has none, and returns where the next begins. */

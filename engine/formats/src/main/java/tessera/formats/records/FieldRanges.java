@@ -79,6 +79,35 @@ final class FieldRanges {
     }
   }
 
+  /**
+   * Takes the quotes off a field, in place, if a writer of TSV must have added them: DuckDB quotes
+   * what has a {@code #}, and it and pandas what has a quote, which they double. No such writer
+   * gives {@code "Heroes"}, so that stays.
+   */
+  void unquote(byte[] text, int field) {
+    int first = starts[field] + 1;
+    int last = ends[field] - 1;
+    if (last <= first || text[first - 1] != '"' || text[last] != '"') {
+      return;
+    }
+    boolean needsQuotes = false;
+    for (int at = first; at < last; at++) {
+      needsQuotes |= text[at] == '#' || text[at] == '"';
+      if (text[at] == '"' && (++at == last || text[at] != '"')) {
+        return;
+      }
+    }
+    if (needsQuotes) {
+      int end = first;
+      for (int at = first; at < last; at++) {
+        at += text[at] == '"' ? 1 : 0;
+        text[end++] = text[at];
+      }
+      starts[field] = first;
+      ends[field] = end;
+    }
+  }
+
   /** Forgets empty fields at the end of a line that has more than so many. */
   void dropEmptyBeyond(int fields) {
     while (count > fields && starts[count - 1] == ends[count - 1]) {

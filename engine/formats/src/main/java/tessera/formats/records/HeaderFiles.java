@@ -3,6 +3,7 @@ package tessera.formats.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Predicate;
@@ -15,7 +16,7 @@ import tessera.core.spi.FileStore;
 /**
  * Finds the header of an export that keeps it in a file of its own, as those for Neo4j do. It names
  * the columns of the files beside it whose names start as its own does: {@code links_header.csv}
- * those of {@code links_0.csv}.
+ * those of {@code links_0.csv}. Of several, the one that shares the longest start wins.
  */
 final class HeaderFiles {
   private static final Pattern NAME =
@@ -28,19 +29,21 @@ final class HeaderFiles {
   /** The splits of the other files, each with its header. */
   static List<Split> apply(FileStore files, List<Split> splits) throws IOException {
     List<Split> result = splits;
-    for (Split first : splits) {
-      String location = first.location();
-      if (first.start() > 0 || !location.toLowerCase(Locale.ROOT).contains("header")) {
-        continue;
-      }
-      Matcher name = NAME.matcher(location);
-      if (!name.matches() || first.settings().header() != FileInput.Header.ABSENT) {
-        continue;
-      }
+    List<String> headers =
+        splits.stream()
+            .filter(
+                split -> split.start() == 0 && split.settings().header() == FileInput.Header.ABSENT)
+            .map(Split::location)
+            .filter(location -> location.toLowerCase(Locale.ROOT).contains("header"))
+            .filter(NAME.asMatchPredicate())
+            .sorted(Comparator.comparingInt(location -> prefixOf(location).length()))
+            .toList();
+    for (String location : headers) {
+      String prefix = prefixOf(location);
       Predicate<Split> isBeside =
           split ->
-              split.location().startsWith(name.group(1))
-                  && split.location().indexOf('/', name.group(1).length()) < 0
+              split.location().startsWith(prefix)
+                  && split.location().indexOf('/', prefix.length()) < 0
                   && !NAME.matcher(split.location()).matches();
       byte[] head = files.read(location, 0, LONGEST_BYTES);
       Matcher line = NAMES.matcher(new String(head, UTF_8).replaceFirst("^\ufeff", ""));
@@ -53,6 +56,11 @@ final class HeaderFiles {
       }
     }
     return result;
+  }
+
+  private static String prefixOf(String header) {
+    Matcher name = NAME.matcher(header);
+    return name.matches() ? name.group(1) : header;
   }
 
   private static Split withHeader(Split split, String line) {

@@ -406,12 +406,17 @@ public final class RecordBatch {
 
   /** For formats: adds the line whose fields were put at index {@link #count}. */
   public void addLine(long position, int start, int end) {
-    positions[count] = position;
-    recordStarts[count] = start;
-    recordEnds[count] = end;
+    locate(position, start, end);
     if (++count == CAPACITY) {
       flush();
     }
+  }
+
+  /** Says where the line at index {@link #count} is, without adding it. */
+  void locate(long position, int start, int end) {
+    positions[count] = position;
+    recordStarts[count] = start;
+    recordEnds[count] = end;
   }
 
   /** For formats: hands the records over. */

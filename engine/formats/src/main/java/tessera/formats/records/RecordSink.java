@@ -138,6 +138,11 @@ public interface RecordSink {
     return false;
   }
 
+  /** Whether a quote in TSV is always a character like any other. */
+  default boolean keepsQuotes() {
+    return false;
+  }
+
   /** Whether spaces next to a tab belong to the field, as in what a job wrote. */
   default boolean keepsSpaces() {
     return false;
@@ -158,6 +163,17 @@ public interface RecordSink {
   default boolean isComment(byte[] text, int start, int end) {
     return true;
   }
+
+  /** Whether {@link #requireComment} is to be called. */
+  default boolean checksComments() {
+    return false;
+  }
+
+  /**
+   * Throws if a comment may be a record. It starts as {@code #1041} does and has a record's fields,
+   * which are at index 0 of this empty batch.
+   */
+  default void requireComment(RecordBatch batch) {}
 
   /** For Parquet: the rows that are wanted, of those in the split. */
   default RowRange rows() {

@@ -26,6 +26,9 @@ public final class TableColumns {
   private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
   private static final Pattern PARTITION = Pattern.compile("(?<=/)([^/=]+)=([^/]*)(?=/)");
 
+  /** A frame that the Python client has staged is no part of a table, wherever it lies. */
+  private static final Pattern FRAME = Pattern.compile("/tessera-frame-[0-9a-f]{32}\\.\\w+$");
+
   /** One character of UTF-8. */
   private static final Pattern ESCAPE = Pattern.compile("(?i)%[0-9a-f]{2}(?:%[89ab][0-9a-f]){0,3}");
 
@@ -47,12 +50,14 @@ public final class TableColumns {
         stored.find(column.name()).ifPresent(decimals::set);
       }
     }
+    boolean hasPartitions =
+        !input.rules.isEarlier() && part.isEmpty() && !FRAME.matcher(stored.location()).find();
     // The innermost directory wins.
     for (MatchResult directory :
         PARTITION.matcher("/" + stored.location()).results().toList().reversed()) {
       String name = unescape(directory.group(1));
       String value = unescape(directory.group(2));
-      if (all.find(name).isEmpty() && !input.rules.isEarlier() && part.isEmpty()) {
+      if (all.find(name).isEmpty() && hasPartitions) {
         all = with(all, new Schema.Field(name, typeOf(value), "", Schema.Origin.DIRECTORY));
         if (!value.equals(NULL)) {
           values.put(all.find(name).orElseThrow(), value);

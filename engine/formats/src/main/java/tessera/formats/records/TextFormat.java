@@ -146,7 +146,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
                   () ->
                       sink.inFrontOf(
                           new DelimitedLines(
-                              selection, separators, guessedWidth, dialect, sink, log),
+                              selection, separators, guessedWidth, dialect, input.rules, sink, log),
                           separators,
                           dialect.comment()));
       window.parseLines(end, parser, log);

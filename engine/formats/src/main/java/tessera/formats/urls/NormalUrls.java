@@ -90,6 +90,13 @@ public final class NormalUrls {
     return withPlainPath(page.substring(0, kept) + asRequested(given)).orElse(given);
   }
 
+  /**
+   * What a page's links are resolved against: its stated base, unless that is no URL with a host.
+   */
+  public static String baseOf(String page, String stated) {
+    return withPlainPath(resolve(page, stated)).orElse(page);
+  }
+
   private static String asRequested(String reference) {
     int path =
         reference.startsWith("//")

@@ -38,8 +38,10 @@ final class PointIds {
     RecordBatch.Column ids = batch.column(0);
     if (type == Row.Type.TEXT) {
       openText.write(batch.bytes(), ids.starts[record], ids.ends[record] - ids.starts[record]);
+      add(openText.length());
+    } else {
+      add(ids.type == ValueType.REAL ? ids.wholeNumber(record) : ids.integers[record]);
     }
-    add(type == Row.Type.TEXT ? openText.length() : ids.integers[record]);
   }
 
   /** Writes each id: a number's 64 bits, or a text after its length. */

@@ -151,6 +151,7 @@ final class PointSurvey {
         columns.id().stream()
             .mapToObj(
                 id -> points.textIds() || footer.isEmpty() ? ValueType.TEXT : schema.typeOf(id))
+            .map(type -> type == ValueType.REAL ? ValueType.INT64 : type)
             .findFirst();
 
     // A footer tells the mean length of the lists. That is their length, unless some are bad.

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.FileInput;
 import tessera.api.Output;
@@ -26,6 +27,8 @@ import tessera.formats.records.ValueType;
 /** Takes the vectors out of the records of one split, in any {@link VectorColumns}. */
 final class RecordVectors implements RecordSink {
   private static final Pattern BETWEEN_ELEMENTS = Pattern.compile("[\\s,]+");
+
+  private static final int LONGEST_SHORT_VECTOR = 4;
 
   /** What the start of a file shows. */
   record Start(VectorColumns columns, int fields) {}
@@ -145,8 +148,22 @@ final class RecordVectors implements RecordSink {
     @Override
     public void accept(RecordBatch batch) {
       fields = IntStream.range(0, width).mapToObj(column -> textOf(batch, column, 0)).toList();
+      if (takesAllFields && schema != null && !schema.hasNames() && startsWithPositions(batch)) {
+        throw new BadInputException(
+            "%s: its first line counts the columns; add --header if it names them, as from pandas, or --columns 0..%d if it is a vector"
+                .formatted(schema.location(), width - 1));
+      }
       width = batch.fieldsOfFirst();
       throw new EndOfSample();
+    }
+
+    /** Among short vectors of whole numbers, such a line is nothing unusual. */
+    private boolean startsWithPositions(RecordBatch batch) {
+      return width > 1
+          && batch.count() > 1
+          && IntStream.range(0, width).allMatch(at -> fields.get(at).equals(Integer.toString(at)))
+          && (width > LONGEST_SHORT_VECTOR
+              || IntStream.range(0, width).anyMatch(at -> textOf(batch, at, 1).contains(".")));
     }
   }
 
@@ -205,6 +222,11 @@ final class RecordVectors implements RecordSink {
       throw new BadRecordException("an id");
     } else if (first > 0 && ids.type == ValueType.TEXT) {
       OutputLimits.require(outputFormat, batch.bytes(), ids.starts[record], ids.ends[record]);
+    } else if (first > 0
+        && ids.type == ValueType.REAL
+        && ids.wholeNumber(record) < 0
+        && ids.reals[record] > 0) {
+      throw new BadRecordException("ids below 2^63 (--ids text takes any)");
     }
   }
 

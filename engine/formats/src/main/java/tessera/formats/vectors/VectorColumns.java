@@ -106,7 +106,7 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
     if (shape.isEmpty()
         || columns.stream().distinct().count() < columns.size()
         || (wide ? !areDimensions(schema, requested, elements, hasId) : elements.size() > 1)
-        || (hasId && !mayBeId(schema, columns.getFirst(), firstRecord))) {
+        || (hasId && !mayBeId(schema, columns.getFirst(), firstRecord, !requested.isEmpty()))) {
       throw new BadInputException(
           ("%s has %s; give --columns ID,VECTOR, where ID is an integer or a string and VECTOR a list of numbers or"
                   + " the columns FIRST..LAST, or --columns VECTOR%s")
@@ -253,12 +253,16 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
         : Optional.empty();
   }
 
-  private static boolean mayBeId(Schema schema, int column, List<String> firstRecord) {
+  private static boolean mayBeId(
+      Schema schema, int column, List<String> firstRecord, boolean isRequested) {
     ValueType type = schema.typeOf(column);
     return schema.isTyped()
         ? type.isInteger()
             || type == ValueType.TEXT
-            || (type == ValueType.REAL && schema.format() == Schema.Format.JSON)
+            || (type == ValueType.REAL
+                && (isRequested
+                    || isNamedId(schema, column)
+                    || schema.format() == Schema.Format.JSON))
         : column < firstRecord.size()
             && (isNamedId(schema, column) || !FRACTION.matcher(firstRecord.get(column)).matches());
   }

@@ -101,7 +101,7 @@ public final class WatRecords implements RecordFormat {
     JsonNode html = response.path("HTML-Metadata");
     // Wget follows the grammar of WARC 1.0, which has it in angle brackets.
     String url = header.path("WARC-Target-URI").asText().replaceFirst("^<(.*)>$", "$1");
-    String base = NormalUrls.resolve(url, html.path("Head").path("Base").asText(""));
+    String base = NormalUrls.baseOf(url, html.path("Head").path("Base").asText(""));
     List<Link> links =
         html.path("Links")
             .valueStream()

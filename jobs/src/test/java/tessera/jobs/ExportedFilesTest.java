@@ -1,0 +1,160 @@
+package tessera.jobs;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.jobs.dedup.Dedup;
+import tessera.jobs.kmeans.KMeans;
+import tessera.jobs.pagerank.PageRank;
+import tessera.testkit.JobTester;
+
+/** Files are read as the tools that wrote them meant them, or refused. */
+class ExportedFilesTest {
+  private final JobTester tester = new JobTester().crashRuns(0).workers(2);
+
+  private Map<String, String> rank(String options) {
+    return tester
+        .run(PageRank::new, ("--iterations 1 --ids text --input " + options).split(" "))
+        .byKey();
+  }
+
+  private List<String> dedup(String options) {
+    return tester.run(Dedup::new, ("--input " + options).split(" ")).lines();
+  }
+
+  private List<String> cluster(String options) {
+    return tester.run(KMeans::new, ("--k 1 --input " + options).split(" ")).lines();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links.tsv", "links.txt"})
+  void quotesThatAWriterOfTsvAddedAreNoPartOfAnId(String name) {
+    tester.file(name, "a\tb\n".repeat(70) + "'#c'\t'd#e'\r\na\t'''f''_g'\n".replace('\'', '"'));
+
+    assertThat(rank(name)).containsOnlyKeys("a", "b", "#c", "d#e", "\"f\"_g");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"'Heroes'", "'a'_#_'b'", "'#", "'", "''", "'''", "'#''"})
+  void otherQuotesStay(String spelling) {
+    String id = spelling.replace('\'', '"');
+    tester.file("links.tsv", "a\t" + id + "\n");
+
+    assertThat(rank("links.tsv")).containsOnlyKeys("a", id);
+  }
+
+  @Test
+  void quotesStayInTheOutputOfAJobAndBetweenSpaces() {
+    tester.file("part-00000.tsv", "a\t\"#1\"\n").file("links", "a \"#1\"\n");
+
+    assertThat(rank("part-00000.tsv")).containsOnlyKeys("a", "\"#1\"");
+    assertThat(rank("links")).containsOnlyKeys("a", "\"#1\"");
+  }
+
+  @Test
+  void headerFileWithTheLongestNameWins() {
+    tester.file("in/links_header.csv", ":START_ID,:END_ID\n").file("in/links_0.csv", "a,b\n");
+    tester.file("in/links_back_header.csv", ":END_ID,:START_ID\n");
+    tester.file("in/links_back_0.csv", "d,c\n").file("plain", "a b\nc d\n");
+
+    assertThat(rank("in")).isEqualTo(rank("plain"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"https://", "about:blank", "//", "/"})
+  void pageStandsInForAnUnusableBase(String base) {
+    String body =
+        """
+        {"Envelope":{"WARC-Header-Metadata":{"WARC-Type":"response","WARC-Target-URI":"http://a.com/"},
+        "Payload-Metadata":{"HTTP-Response-Metadata":{"HTML-Metadata":
+        {"Head":{"Base":"%s"},"Links":[{"path":"A@/href","url":"/about"}]}}}}}"""
+            .formatted(base);
+    tester.file(
+        "crawl.wat",
+        "WARC/1.0\r\nWARC-Type: metadata\r\nContent-Length: %d\r\n\r\n%s\r\n\r\n"
+            .formatted(body.length(), body));
+
+    assertThat(rank("crawl.wat --columns url,outlinks"))
+        .containsOnlyKeys("http://a.com/", "http://a.com/about");
+  }
+
+  @Test
+  void variationSelectorIsNoWord() {
+    tester.file(
+        "d.tsv",
+        "1\t❤~\n2\t☀~\n3\tI love it\n4\tI love it ❤~\n5\tstep 1\n6\tstep 1~\n"
+            .replace("~", Character.toString(0xfe0f)));
+
+    assertThat(dedup("d.tsv")).containsExactly("1 1", "2 2", "3 3", "4 3", "5 5", "6 5");
+  }
+
+  @Test
+  void documentsThatLeaveOutTheTextAreNoDuplicates() {
+    tester.file(
+        "d.jsonl",
+        """
+        {"id":1,"text":""}
+        {"id":2,"body":"two"}
+        {"id":3,"body":"three"}
+        {"id":4,"text":null}
+        """);
+
+    assertThat(dedup("d.jsonl")).containsExactly("1 1", "2 2", "3 3", "4 1");
+  }
+
+  @Test
+  void commentThatIsAlsoARecordNeedsAnOption() {
+    tester.file("d.tsv", "1\tone\n#1041\ttwo\n");
+
+    assertThatThrownBy(() -> dedup("d.tsv --ids text"))
+        .hasMessageContainingAll("#1041", "--comment");
+    assertThat(dedup("d.tsv --ids text --comment %"))
+        .containsExactlyInAnyOrder("1 1", "#1041 #1041");
+    assertThat(dedup("d.tsv --ids text --comment #")).containsExactly("1 1");
+    assertThat(dedup("d.tsv")).containsExactly("1 1");
+  }
+
+  @Test
+  void ordinaryCommentsNeedNoOption() {
+    tester.file("d.tsv", "#id\ttext\n# a\tb\n##a\tb\n#made today\n1\tone\n#\n");
+
+    assertThat(dedup("d.tsv --ids text")).containsExactly("1 1");
+  }
+
+  @Test
+  void numbersThatPandasGivesColumnsAreNoVector() {
+    tester.file("points.csv", "0,1,2\n0.5,2.5,1e-05\n").file("grid.csv", "0,1\n1,0\n");
+
+    assertThatThrownBy(() -> cluster("points.csv"))
+        .hasMessageContainingAll("--header", "--columns 0..2");
+    assertThat(cluster("points.csv --header")).hasSize(1);
+    assertThat(cluster("points.csv --columns 0..2")).hasSize(2);
+    assertThat(cluster("grid.csv")).hasSize(2);
+  }
+
+  @Test
+  void partitionOfTextMayHaveValuesThatLookLikeOtherTypes() {
+    List<String> codes = List.of("true", "7", "x");
+    for (String code : codes) {
+      tester.file("in/code=" + code + "/0.jsonl", "{\"src\":\"a\",\"dst\":\"" + code + "\"}\n");
+    }
+
+    for (String code : codes) {
+      assertThat(rank("in --where code='" + code + "'")).containsOnlyKeys("a", code);
+    }
+  }
+
+  @Test
+  void stagingDirectoryGivesAFrameNoColumn() {
+    String frame = "weight=5/tessera-frame-" + "0a".repeat(16) + ".jsonl";
+    tester.file(frame, "{\"src\":\"a\",\"dst\":\"b\"}\n");
+
+    assertThatThrownBy(() -> rank(frame + " --where weight=5"))
+        .hasMessageContaining("no file of the input has the column");
+  }
+}
