@@ -10,25 +10,21 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
 - `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
-- At the upgrade, a backup of the only controller's files from 0.2.0 passes for the original until a worker that knows better is heard. A clone of a whole block device, with the same addresses, passes for its original.
 - On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
-- Holders outside a serving job look for their files only every 5 s. A backup's `_MANIFEST` need not get three copies on HDFS.
-- After `chown -R` a cluster takes itself for a copy, and leaves files behind.
 - The dashboard was once seen to say that a starting worker has no part in its job.
 
 ## Other leads
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - **Seen:** `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. The cause is not known.
-- A serving job of 0.1.0 with its own `--graph` or `--into` should fail after the upgrade. One that an earlier build restored with another partitioner does.
+- A serving job that a build before 05501d78 restored with another partitioner [fails after the upgrade](decisions/stored-formats.md#what-cannot-be-fixed).
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
 - With an untrained package on an overloaded machine, `job-that-fits-fails-for-a-neighbours-garbage` timed out. It then held once with a trained one. The cause was not found.
-- A restore whose leader lacked the mount ran for 40 s despite `--timeout 15`. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
+- A restore whose leader lacks a mount waits for up to 150 s, whatever its `--timeout`; `ServingStateTest.restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn` demands that. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - A package without start-up caches failed an import of URLs at `--memory 300m`, and stalled a job with a fault at 160m. With the caches, executors peak at 320 MiB, against 294 in 05501d78. The cause is unknown.
-- A mount that goes just after the driver's check may still fail a job.
 - `ApiException`, `PlanCommand`, `Admitting` and `TextFormat` still match the text of errors. None of them decides a job's fate.
 - A job that kept 1,400 MiB failed once on a worker of 2 GiB, beside two that kept 100 MiB each. What a job keeps may be overstated.
 

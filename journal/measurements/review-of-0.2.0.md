@@ -20,7 +20,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 10 | A cut-off worker of three stops counting | Open: `cut-off-worker-then-two-lost-disks-lose-updates`. [Tried in code](../decisions/one-dead-machine-of-three.md) |
 | 11 | Damaged stripes go unnoticed | Fixed: [entry](../bugs/copies/damaged-stripes-pass-the-check-at-start.md), `StripesTest` |
 | 12 | A former leader's late delete on S3 | Fixed by refusing such a store: [entry](../bugs/stores/late-delete-on-a-store-without-conditions.md), `S3FilesTest.nothingIsOverwrittenInAStoreThatIgnoresExpiryToo`. Stores that forbid listing uploads, or copy very slowly, were not tried |
-| 13 | A job that a development build restored with another partitioner fails | No time. By reading, [the order of its updates was not saved](../decisions/stored-formats.md), so no conversion is right; it keeps its files |
+| 13 | A job that a development build restored with another partitioner fails | Cannot be fixed. By reading, [the order of its updates was not saved](../decisions/stored-formats.md), so no conversion is right; it keeps its files |
 | 14 | YARN ends the application and deletes its data | Fixed for failing masters and a failed `up`: [entry](../bugs/controller-disks/yarn-ends-a-cluster-that-has-saved-data.md), `YarnIT`. Expired tokens were not run. A queue's limit on lifetime is open, with no test |
 | 15 | A user's later file is replaced by a commit | Fixed: [entry](../bugs/output/later-file-is-replaced-by-a-commit.md), `OutputDirectoryTest.aLaterFileIsKeptBesideAnotherClaimsUnfinishedCommit` |
 | 16 | An Iceberg directory is read at a commit that its catalog never took | Open: `LakeTablesTest.aCommitThatNeverReachedTheCatalogIsNotRead`. By reading, [the proof](../decisions/pinned-tables.md#a-directory-without-its-catalog) holds: a healthy table has the same files |
@@ -64,9 +64,9 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 54 | Publishing on three workers waits for a full disk | Open: `publishing-waits-for-a-left-out-full-disk`. It now fails after 150 s; [no fix keeps both promises](../bugs/copies/publishing-waits-for-a-left-out-full-disk.md) |
 | 55 | A job whose own disks all fail saves nothing | Fixed, in the simulator: [entry](../bugs/copies/members-disks-all-fail.md), `CopiesTest.jobWhoseMembersDisksAreAllFullSavesOnOtherWorkers` |
 | 56 | A majority of five is up, and none leads | Open after a loss of power: `power-loss-with-one-controller-gone-stops-the-cluster`, for which [no safe rule exists](../decisions/constraints-of-five.md). Fixed for a restart: [entry](../bugs/controller-disks/restart-with-two-of-five-down-stops-the-cluster.md), `EmbeddedEnsembleIT` |
-| 57 | A new worker that followed older records stops the good ones | Fixed for empty or copied disks: `ControllerDisksTest.newWorkerThatMetOlderRecordsDoesNotStopTheGoodOnesWhenTheyArePutBack`. By reading it remains for snapshots of block devices, with no test |
-| 58 | Two races fail a job for a lost mount | Fixed for the commit, by reading: [entry](../bugs/output/short-outage-fails-a-commit.md). No time for the driver's check |
-| 59 | A restore outlasts its timeout without a mount | No time |
+| 57 | A new worker that followed older records stops the good ones | Fixed for empty or copied disks: `ControllerDisksTest.newWorkerThatMetOlderRecordsDoesNotStopTheGoodOnesWhenTheyArePutBack`. Open for snapshots of block devices: `KnownStorageBugsTest` |
+| 58 | Two races fail a job for a lost mount | Fixed for the commit, by reading: [entry](../bugs/output/short-outage-fails-a-commit.md). Fixed for the driver's check: [entry](../bugs/mounts/mount-that-goes-after-the-check-fails-a-job.md) |
+| 59 | A restore outlasts its timeout without a mount | Reproduced, and left: `ServingStateTest.restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn` demands that wait. No time for the update that timed out |
 | 60 | Input that neither client nor leader sees is refused | No bug, by reading: nothing shows that it exists, and the refusal names the path |
 | 61 | A job fails for another's memory | Not reproduced. On a worker of 2 GiB, jobs that kept 1,400 and 1,500 MiB each finished once beside two that kept 100 |
 | 62 | An untrained package fails in small budgets | Not reproduced. Such a package imported 10M links with URLs at `--memory 300m`. With heaps of 160m, PageRank recovered from a killed executor in each of three runs |
@@ -91,7 +91,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 81 | A saturated network gets healthy workers left out | Fixed: [entry](../bugs/job-fate/saturated-network-names-healthy-workers.md), `ShortcutsTest.saturatedNetworkOfEqualLinksGetsNobodyNamedSlow` |
 | 82 | Leases are not shared fairly; a stall cancels a slow crawler's call | No bug, by reading: both cost only time. The call is cancelled only if its leases could not be extended, since two crawlers could otherwise get a URL. Neither was changed |
 | 83 | Never run on 600 to 1,000 machines | Open, with no test: it needs machines that this round did not have |
-| 84 | Space leaks in shared storage | No time |
+| 84 | Space leaks in shared storage | Fixed for a cancel: [entry](../bugs/mounts/cancel-without-any-mount-leaves-checkpoints.md). Open for an interrupted restore: `KnownStorageBugsTest`. Results of abandoned plans still go only with their job |
 | 85 | The page on releases promised that commands only grow | Fixed, by reading: it now points to the upgrade steps, and says to upgrade the cluster before the Python package |
 | 86 | Two looser assertions in `JobProcessesTest` | Fixed: both are exact again, and pass |
 | 87 | Repeated deaths in a load read input again | Fixed once partitions are being built: [entry](../bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md), `ChurnTest.thirdDeathInALoadFindsCopiesAndSoDoAllLaterOnes` |
