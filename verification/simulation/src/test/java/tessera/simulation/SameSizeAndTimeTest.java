@@ -62,8 +62,8 @@ class SameSizeAndTimeTest {
     Job job =
         (tables, options) -> {
           Graph graph =
-              Graph.declare(tables, "graph", GraphInput.from(options, GraphInput.Use.values()[0]));
-          var read = tables.kernel("read", reader(input, tables, graph)::accept);
+              Graph.declare(tables, "graph", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+          var read = tables.kernel("read", reader(input, tables, graph));
           var idle = tables.kernel("idle", _ -> {});
           return controller -> {
             for (int round = 1; round <= 8; round++) {
