@@ -6,8 +6,8 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** All lines had to have equally many of the separator.
 
-**Fix.** It is enough that it joins two URLs at a line's start. With other ids, the lines must differ in their numbers of words, and only the first of their first two words may have it several times.
+**Fix.** It is enough that it joins two URLs at a line's start. A rule for other ids [was undone](commas-in-sources-become-the-separator.md).
 
-**Test.** `AmbiguousTextTest.titlesAfterTwoUrlsMayHoldTheSeparator` and the test after it, seen to fail without the fix.
+**Test.** `AmbiguousTextTest.titlesAfterTwoUrlsMayHoldTheSeparator`, seen to fail without the fix.
 
-**Cost.** Sources such as `a|b|c`, before a plain target and free text, need `--separator space`.
+**Cost.** None. Such lines with other text ids than URLs still need `--separator`.

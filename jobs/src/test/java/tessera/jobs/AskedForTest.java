@@ -207,6 +207,8 @@ class AskedForTest {
         "links-2027-01-04-1 links-2027-01-05-0 changes",
         "batch_1 batch_2 changes",
         "2027-01-04_09-30 2027-01-04_10-30 changes",
+        "2027/01/day=9/a 2027/01/day=10/a changes",
+        "site=2/day=1/a site=1/day=2/a changes",
         "night1 night2 changes/night?"
       })
   void theChangesOfALaterDayReplaceThoseOfAnEarlier(String earlier, String later, String path) {
@@ -276,6 +278,14 @@ class AskedForTest {
         "links-2027-01-04-0.txt links-2027-01-04-1.txt changes",
         "links_20270104_00 links_20270104_01 changes",
         "day=2027-01-04/batch_0 day=2027-01-04/batch_1 changes",
+        "year=2027/mon=01/day=31/a year=2027/mon=02/day=01/a changes",
+        "yearmonth=202701/day=31/a yearmonth=202702/day=01/a changes",
+        "2027/01/day=31/a 2027/02/day=01/a changes",
+        "2027-W01/day=7/a 2027-W02/day=1/a changes",
+        "day7-0.txt day8-0.txt changes",
+        "2027-Jan-04.txt 2027-Jan-05.txt changes",
+        "links-2027-W01-part0 links-2027-W02-part0 changes",
+        "year=2027/doy=004/a year=2027/doy=005/a changes",
         "day=1/a late changes"
       })
   void changesWhoseOrderIsNotClearAreRefused(String one, String other, String path) {

@@ -88,6 +88,12 @@ public record NamedVertexFiles(FileStore files) {
     if (layout.isPresent() && edgeParts.size() + vertexParts.size() > 2) {
       throw new BadInputException(
           location + ": holds several graphs; choose one with --input EDGES --vertices VERTICES");
+    } else if (layout.isEmpty()
+        && !files.rules().isEarlier()
+        && mostLinesHaveNames(vertexParts.getFirst(), /* numeric= */ true)) {
+      throw new BadInputException(
+          vertexParts.getFirst()
+              + ": its names are numbers, so its lines would pass for edges; give --input EDGES --vertices VERTICES --vertices-column 0");
     }
     return layout;
   }
@@ -134,15 +140,18 @@ public record NamedVertexFiles(FileStore files) {
 
   private Optional<Layout> ifNamed(FileInput edges, String vertices) throws IOException {
     List<String> location = List.of(vertices);
-    FileInput sampled = new FileInput(location, List.of(), ABSENT, false, false, Long.MAX_VALUE);
+
     FileInput ids =
         new FileInput(location, List.of("0"), ABSENT, false, false, edges.maxBadRecords());
-    boolean named = !Recipes.isRecipe(vertices) && mostLinesHaveNames(sampled);
+    boolean named =
+        !Recipes.isRecipe(vertices) && mostLinesHaveNames(vertices, /* numeric= */ false);
     return named ? Optional.of(new Layout(edges, ids)) : Optional.empty();
   }
 
   /** Judges by the first lines. A file of edges, given by mistake, has numbers in both fields. */
-  private boolean mostLinesHaveNames(FileInput vertices) throws IOException {
+  private boolean mostLinesHaveNames(String list, boolean numeric) throws IOException {
+    FileInput vertices =
+        new FileInput(List.of(list), List.of(), ABSENT, false, false, Long.MAX_VALUE);
     LineFields fields = new LineFields(Columns.LINKS, new SeenIds());
     int[] lead = {0};
     RecordSink sample =
@@ -159,7 +168,9 @@ public record NamedVertexFiles(FileStore files) {
           public void accept(RecordBatch batch) {
             for (int i = 0; i < batch.count(); i++) {
               boolean named =
-                  isNumber(batch, 0, i) && !batch.column(1).missing[i] && !isNumber(batch, 1, i);
+                  isNumber(batch, 0, i)
+                      && !batch.column(1).missing[i]
+                      && isNumber(batch, 1, i) == numeric;
               // A plain list may have a comment after each id.
               lead[0] += named && batch.bytes()[batch.column(1).starts[i]] != '#' ? 1 : -1;
             }

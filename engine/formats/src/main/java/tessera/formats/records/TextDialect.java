@@ -224,8 +224,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   /**
    * The spaces may all be in a later column, such as a title. Then every line has as many of
    * another separator, from its first word on, but its first two words are not alike in that; or
-   * that separator joins two URLs at its start; or the lines differ in their numbers of words, and
-   * only the first of the first two has several. A first word that mostly repeats is a source, and
+   * that separator joins two URLs at its start. A first word that mostly repeats is a source, and
    * not a whole record.
    */
   private static char separatorBeforeText(List<String> lines) {
@@ -233,8 +232,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         < lines.size()) {
       return ' ';
     }
-    boolean ragged =
-        lines.stream().map(line -> line.strip().split(" +", -1).length).distinct().count() > 1;
+
     for (char other : ";|,".toCharArray()) {
       ToLongFunction<String> count =
           text ->
@@ -249,7 +247,6 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
                 && !TWO_URLS.matcher(line).lookingAt()
                 && inWords[0] > 1
                 && (joinedUrls.matcher(line).lookingAt()
-                    || (ragged && inWords[1] < 2)
                     || (count.applyAsLong(line) == expected && inWords[0] != inWords[1]));
           };
       if (nearlyAll(lines, fits)) {

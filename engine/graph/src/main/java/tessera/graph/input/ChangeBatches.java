@@ -43,6 +43,8 @@ public final class ChangeBatches {
    * a part.
    */
   private static void requireSureCuts(String path, List<List<Split>> batches, int shared) {
+    List<String> unread =
+        TimesInNames.unreadAboveDay(batches.getFirst().getFirst().location(), shared);
     Map<String, String> ofEarlierBatches = new HashMap<>();
     for (List<Split> batch : batches) {
       String first = batch.getFirst().location();
@@ -51,11 +53,16 @@ public final class ChangeBatches {
       for (String file : batch.stream().map(Split::location).distinct().toList()) {
         String stem = TimesInNames.withoutPartNumber(file, shared);
         if (ofEarlierBatches.containsKey(stem)
+            || !TimesInNames.unreadAboveDay(file, shared).equals(unread)
             || !TimesInNames.doubtfulDatesIn(file, shared).equals(dates)) {
           throw refusal(
               path,
               "holds %s and %s, whose names do not show whether one replaces the other"
-                  .formatted(ofEarlierBatches.getOrDefault(stem, first), file));
+                  .formatted(
+                      ofEarlierBatches.getOrDefault(
+                          stem,
+                          first.equals(file) ? batches.getFirst().getFirst().location() : first),
+                      file));
         }
         own.put(stem, file);
       }

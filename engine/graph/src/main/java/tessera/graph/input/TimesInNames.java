@@ -39,11 +39,16 @@ final class TimesInNames {
               + "(?:([-_.])(?:0?[1-9]|1[0-2])\\2(?:0?[1-9]|[12][0-9]|3[01])|(?:0[1-9]|1[0-2])(?:0[1-9]|[12][0-9]|3[01]))"
               + ")(?:[-_t ]?[012][0-9](?:[-_:.h]?[0-5][0-9]){0,2})?(?![0-9])");
 
+  private static final String MONTH_NAME =
+      "(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}";
+
   /** A date with its year last, whose day and month may be in either order. */
   private static final Pattern YEAR_LAST =
       Pattern.compile(
           "(?i)(?:(?<![0-9])(?:[0-3]?[0-9]([-_.])[0-3]?[0-9]\\1|(?:0[1-9]|[12][0-9]|3[01]){2})"
-              + "|(?:[0-3]?[0-9][-_. ]?)?(?<![a-z])(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]{0,6}[-_. ]?(?:[0-3]?[0-9][-_. ])?)(?:19|20)[0-9]{2}(?![0-9])");
+              + "|(?:[0-3]?[0-9][-_. ]?)?(?<![a-z])"
+              + MONTH_NAME
+              + "[-_. ]?(?:[0-3]?[0-9][-_. ])?)(?:19|20)[0-9]{2}(?![0-9])");
 
   /** After a date, no time of day has three or five digits, or over nine. */
   private static final Pattern DATE_AND_PART =
@@ -107,8 +112,10 @@ final class TimesInNames {
   private static final Pattern MAY_BE_DATE =
       Pattern.compile(
           DATED.pattern()
-              + "|(?<![0-9])(?:19|20)[0-9]{2}"
-              + "(?:(?:[-_.][0-9]{1,2}){1,2}|(?:/[0-9]{2}){1,2}|[-_]?[wqm][0-9]{1,2}|(?:/[a-z]{1,4}=[0-9]{1,2})+)(?![0-9])");
+              + "|(?<![a-z])(?:day|night)[-_]?[0-9]{1,3}(?![0-9])|(?<![0-9])(?:19|20)[0-9]{2}"
+              + "(?:[-_./]?"
+              + MONTH_NAME
+              + "[-_./]?[0-9]{1,2}|/doy=[0-9]+|(?:[-_.][0-9]{1,2}){1,2}|(?:/[0-9]{2}){1,2}|[-_]?[wqm][0-9]{1,2}|(?:/[a-z]{1,4}=[0-9]{1,2})+)(?![0-9])");
 
   /** The end of a file's path, with a number that may be its hour or that of a part. */
   private static final Pattern MAY_NUMBER_PART =
@@ -136,10 +143,31 @@ final class TimesInNames {
     }
     String path =
         namesIn(file).stream()
-            .filter(PART_WORD.asPredicate().negate())
+            .map(name -> PART_WORD.split(name, 2)[0])
             .map(name -> RANDOM.matcher(plain(name)).replaceAll("x"))
             .collect(Collectors.joining("/"));
     return MAY_BE_DATE.matcher(path).results().map(MatchResult::group).toList();
+  }
+
+  /**
+   * The numbered names from a year down to a bare {@code day=7} that are no part of the file's
+   * time.
+   */
+  static List<String> unreadAboveDay(String file, int shared) {
+    List<String> names = namesIn(BARE_YEAR.matcher(file).replaceAll("year=$0"));
+    List<String> unread = new ArrayList<>();
+    boolean belowYear = false;
+    for (String name : names.subList(tableIn(names, shared), names.size())) {
+      belowYear |= MAY_BE_TIME.matcher(name).find();
+      if (timeIn(name).isEmpty()) {
+        if (belowYear && NUMBER.matcher(name).find() && !PART_WORD.matcher(name).find()) {
+          unread.add(name);
+        }
+      } else if (unitOf(name) == DAY) {
+        return DATED.matcher(name).find() ? List.of() : unread;
+      }
+    }
+    return List.of();
   }
 
   /** The same for all files that may be the numbered parts of one day. */
