@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Ten times a second, an executor's event loop added up the bytes of all its partitions. A job with more partitions also has more ticks, so that work was quadratic. It was the most frequent busy frame in thread dumps at 32,768.
 
-**Fix.** `TableSizes` measures up to 4,096 partitions for each report, in turn.
+**Fix.** `TableSizes` measures up to 4,096 partitions for each report, in turn. In one run each on a busy machine, that job took 54 s in place of 83, and its checkpoints 6 to 9 s in place of 9 to 14.
 
 **Test.** `TableSizesTest` bounds the work. It tests the new class, so it could not be run without the fix.
 

@@ -8,8 +8,8 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** It covers both. Other tables are pinned for the job, and calls reach only rounds of serving, which have no receipts.
 
-By reading, two `LATEST` inputs on one table could also stay on different versions, if it was published between their openings. The second now gets the version of the first, and both move before the next round of serving.
-That has no test: a job that was held in the parsing of an input declared between the two did not show it.
+Two `LATEST` inputs on one table could also stay on different versions, if it was published between their openings. The second now gets the version of the first, and both move before the next round of serving.
+`FollowedTablesTest` read ten versions in one pass without that. Holding a real job in the parsing of an input between the two did not show it, since parsing comes before all openings.
 
 **Test.** The case of this name, and `OutputTasksTest.partsCountOnlyUnderTheSharedValuesThatTheyWereMadeWith`.
 
