@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Only the readers of edges doubted such a comment.
 
-**Fix.** A comment that the job can parse as a record is refused until `--comment` says which it is. Files that are read as CSV only because of their first lines are not checked.
+**Fix.** A comment that the job can parse as a record is refused until `--comment` says which it is. [CSV and sets of seeds](hash-ids-vanish-from-csv-and-sets-of-seeds.md) followed.
 
 **Test.** `ExportedFilesTest.commentThatIsAlsoARecordNeedsAnOption`.
 

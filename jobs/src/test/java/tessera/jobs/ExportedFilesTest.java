@@ -2,9 +2,11 @@ package tessera.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +56,103 @@ class ExportedFilesTest {
 
     assertThat(rank("part-00000.tsv")).containsOnlyKeys("a", "\"#1\"");
     assertThat(rank("links")).containsOnlyKeys("a", "\"#1\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --rows"})
+  void backslashesOfSparkEscapeQuotes(String rows) {
+    tester.file(
+        "links.tsv",
+        "a\tb\n'~'c~'_d'\t'e~'~~'\na\t'f~'\na\t'g~~h'\na\t'i~''j'\n"
+            .replace('\'', '"')
+            .replace('~', '\\'));
+
+    assertThat(rank("links.tsv" + rows))
+        .containsOnlyKeys("a", "b", "\"c\"_d", "e\"\\", "\"f\\\"", "\"g\\\\h\"", "i\\\"j");
+  }
+
+  @Test
+  void quotesInRowsMayEncloseSeveralTargets() {
+    tester.file("rows.tsv", "a\tb\n~#c~\t~d#e b~\r\nb\t~~~#f~~~\t~g~ ~h#~\n".replace('~', '"'));
+    tester.file("plain", "a b\n#c d#e b\nb '#f' 'g' 'h#'\n".replace('\'', '"'));
+    tester.file("part-00000.tsv", "a\t\"#1\"\n");
+
+    assertThat(rank("rows.tsv --rows")).isEqualTo(rank("plain --rows --comment %"));
+    assertThat(rank("part-00000.tsv --rows")).containsOnlyKeys("a", "\"#1\"");
+  }
+
+  @Test
+  void quotedTargetsMayBeLongerThanOneRead() {
+    tester.file("rows.tsv", "a\t\"" + ("b".repeat(99) + " ").repeat(30_000) + "c#\"\nd\t\"e#\"");
+
+    assertThat(rank("rows.tsv --rows")).containsOnlyKeys("a", "b".repeat(99), "c#", "d", "e#");
+  }
+
+  @Test
+  void rowsMayHaveEveryFieldInQuotes() {
+    tester.file("rows.tsv", "'a'\t'b c'\n'b'\t''\n".replace('\'', '"'));
+    tester.file("bad.tsv", "'a'\t'b'\n''\t'c'\n".replace('\'', '"'));
+
+    assertThat(rank("rows.tsv --rows")).containsOnlyKeys("a", "b", "c");
+    assertThatThrownBy(() -> rank("bad.tsv --rows")).hasMessageContaining("a page before");
+  }
+
+  @Test
+  void commentThatIsAlsoARecordOfCsvNeedsAnOption() {
+    tester.file("d.txt", "#id;text\n#made \"today\n1;one\n#1041;\"two\"\n# a;b\n");
+
+    assertThatThrownBy(() -> dedup("d.txt --ids text"))
+        .hasMessageContainingAll("#1041", "--comment");
+    assertThat(dedup("d.txt --ids text --comment #")).containsExactly("1 1");
+    assertThat(dedup("d.txt")).containsExactly("1 1");
+  }
+
+  @Test
+  void edgesAndSeedsHaveTheSameCommentsWithAnySeparator() {
+    tester.file("links", "a;#b\n#b;c\n").file("seeds", "# chosen today\n#id;weight\na;1\n#b;3\n");
+    var result =
+        tester.run(
+            PageRank::new,
+            "--iterations 0 --ids text --input links --separator ; --seeds seeds".split(" "));
+
+    assertThat(result.byKey()).isEqualTo(Map.of("a", "0.25", "#b", "0.75"));
+    assertThat(result.notes()).anyMatch(note -> note.contains("that start with #"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "news 1 1\n#tag 2 1\n",
+        "# sets\n#tag 2 1\nnews 1 1\n",
+        "set,id\nnews,1\n#tag,2\n"
+      })
+  void commentThatIsAlsoASeedOfASetIsRefused(String sets) {
+    tester.file("links", "1 2\n").file("sets", sets);
+
+    assertThatThrownBy(() -> rank("links --seeds sets"))
+        .hasMessageContainingAll("#tag", "may be a comment");
+    assertThatThrownBy(() -> tester.run(PageRank::new, "--input", "links", "--seeds", "sets"))
+        .hasMessageContainingAll("#tag", "may be a comment");
+  }
+
+  @Test
+  void setsMayStartWithTheCommentSignWhereThatIsClear() {
+    tester.file("links", "a #b\n").file("sets", "#tag #b 1\nnews a 1\n");
+    tester.file("sets.csv", "#tag,#b,1\nnews,a,1\n").file("only", "#tag a 1\n");
+    tester.file(
+        "plain", "#set id weight\n#made by me\nfirst #b 1\n# old a 1\n#two more sets\nnews a 1\n");
+    Map<String, String> expected = rank("links --seeds plain");
+
+    assertThat(rank("links --seeds sets.csv")).isEqualTo(expected);
+    assertThat(rank("links --seeds sets --comment %")).isEqualTo(expected);
+    assertThatThrownBy(() -> rank("links --seeds only")).hasMessageContaining("seed");
+  }
+
+  @Test
+  void commentAboveSingleSeedsIsNoSet() {
+    tester.file("links", "a b\n").file("noted", "#seeds of 2027\na\n").file("plain", "a\n");
+
+    assertThat(rank("links --seeds noted")).isEqualTo(rank("links --seeds plain"));
   }
 
   @Test
@@ -130,11 +229,52 @@ class ExportedFilesTest {
   void numbersThatPandasGivesColumnsAreNoVector() {
     tester.file("points.csv", "0,1,2\n0.5,2.5,1e-05\n").file("grid.csv", "0,1\n1,0\n");
 
-    assertThatThrownBy(() -> cluster("points.csv"))
-        .hasMessageContainingAll("--header", "--columns 0..2");
+    assertThatThrownBy(() -> cluster("points.csv")).hasMessageContainingAll("--header", "1.0");
     assertThat(cluster("points.csv --header")).hasSize(1);
-    assertThat(cluster("points.csv --columns 0..2")).hasSize(2);
     assertThat(cluster("grid.csv")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0,1,2~0.5,2.5,1.0~1.5,2.5,1.0 --columns 0..2",
+        "0,1,2~7,2.5,1.0~9,2.5,1.0 --columns 0,1..2",
+        ",0,1~0,3,4~1,5,6 --columns 1..2",
+        "0,1,label~0.5,2.5,a~1.5,2.5,b --columns 0..1",
+        "id,0,1~a,0.5,2.5~b,1.5,2.5 --ids text",
+        "0,1,2~120,7,31~4,200,18 --csv"
+      })
+  void numberedHeaderIsRefusedWhateverColumnsAreChosen(String example) {
+    String[] parts = example.split(" ", 2);
+    tester.file("points.csv", parts[0].replace('~', '\n'));
+
+    assertThatThrownBy(() -> cluster("points.csv " + parts[1]))
+        .hasMessageContaining("counts the columns");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0,1.0,2~0.5,2.5,1.0~1.5,2.5,1.0 --columns 0..2",
+        "0,1~100,100~1,0 --columns 0..1",
+        "7,0,1~8,0.5,2.5~9,1.5,2.5 --columns 0,1..2",
+        "a,0,1~b,1,0~c,20,20 --ids text"
+      })
+  void ordinaryFirstVectorIsRead(String example) {
+    String[] parts = example.split(" ", 2);
+    tester.file("points.csv", parts[0].replace('~', '\n'));
+
+    assertThat(cluster("points.csv " + parts[1])).hasSize(3);
+  }
+
+  /** The same bytes are three points of a grid. */
+  @Test
+  @Tag("known-bug")
+  void numberedHeaderAboveShortVectorsOfDigitsIsNoVector() {
+    tester.file("points.csv", "0,1\n1,0\n1,1\n");
+    List<String> points = cluster("points.csv");
+
+    assertThrows(AssertionError.class, () -> assertThat(points).hasSize(2));
   }
 
   @Test

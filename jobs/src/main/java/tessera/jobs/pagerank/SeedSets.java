@@ -3,6 +3,7 @@ package tessera.jobs.pagerank;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -47,6 +48,9 @@ final class SeedSets {
 
   private record Named(String set, boolean hasComment) {}
 
+  /** The names of the sets, as far as the file could be read. */
+  private record Found(List<String> names, Optional<BadInputException> failure) {}
+
   private record Seed(int set, byte[] id, double weight) {}
 
   final List<String> names;
@@ -77,7 +81,8 @@ final class SeedSets {
     this.location = location;
     this.links = links;
     this.names = names;
-    file = Records.declare(tables, "seed-file", rows(links.input(), location, this::parse));
+    file =
+        Records.declare(tables, "seed-file", rows(filesOf(links.input(), location), this::parse));
     weights =
         tables.vectors("seed-weights", links.ranges(), names.size(), Merge.max(), Lifetime.JOB);
     hashes = tables.longs("seed-hashes", Partitioner.hash(), Merge.max(), Lifetime.ROUND);
@@ -112,26 +117,50 @@ final class SeedSets {
 
   /** The names of the sets, or none if the file does not begin as a list of sets does. */
   static List<String> namesIn(Records.Reader reader, GraphInput graph, String location) {
-    Set<String> names = new TreeSet<>();
+    FileInput files = filesOf(graph, location);
     boolean numeric = graph.ids() == GraphInput.Ids.NUMBERS;
+    Found found = find(reader, files, numeric);
+    if (found.failure.isPresent()) {
+      // A first line such as "#seeds of 2027" is in doubt only if sets follow it.
+      FileInput commented =
+          files.withSyntax(new FileInput.Syntax(files.syntax().separator(), "#", ""));
+      if (!found.names.isEmpty() || !find(reader, commented, numeric).names.isEmpty()) {
+        throw found.failure.get();
+      }
+    }
+    return found.names;
+  }
+
+  private static Found find(Records.Reader reader, FileInput files, boolean numeric) {
+    Set<String> names = new TreeSet<>();
     try {
       reader.forEach(
-          rows(graph, location, row -> new Named(row.getString(0), numeric && hasComment(row))),
+          rows(files, row -> named(row, numeric)),
           row -> {
             if (names.isEmpty() && row.hasComment) {
-              throw new BadInputException(location + ": begins with a single seed");
+              throw new BadInputException(files.name() + ": begins with a single seed");
             } else if (names.add(row.set) && names.size() > MAX_SETS) {
               throw new BadInputException(
                   "%s: expected rows of set, id and weight, with at most %d sets"
-                      .formatted(location, MAX_SETS));
+                      .formatted(files.name(), MAX_SETS));
             }
           });
+      return new Found(List.copyOf(names), Optional.empty());
     } catch (BadInputException e) {
-      if (!names.isEmpty()) {
-        throw e;
+      return new Found(List.copyOf(names), Optional.of(e));
+    }
+  }
+
+  /** Looks closely at what may be a comment, so that not any three words pass for a seed. */
+  private static Named named(Fields row, boolean numeric) {
+    String set = row.getString(0);
+    if (set.startsWith("#")) {
+      var _ = weightOf(row);
+      if (numeric) {
+        var _ = row.getDouble(1);
       }
     }
-    return List.copyOf(names);
+    return new Named(set, numeric && hasComment(row));
   }
 
   /** After a numeric id, a comment may begin anywhere in the line. A set may be called c#. */
@@ -141,15 +170,14 @@ final class SeedSets {
             .anyMatch(at -> !row.isNull(at) && row.getString(at).contains("#"));
   }
 
-  private static <T> Records.Source<T> rows(
-      GraphInput graph, String location, Function<Fields, T> parser) {
+  private static FileInput filesOf(GraphInput graph, String location) {
     FileInput files =
         new FileInput(List.of(location), List.of(), FileInput.Header.DETECTED, false, false, 0);
-    return Records.columns(
-            graph.ids() == GraphInput.Ids.TEXT ? files.withSyntaxOf(graph.files()) : files,
-            List.of("set", "id", "weight"),
-            parser)
-        .withOptionalLastColumn();
+    return graph.ids() == GraphInput.Ids.TEXT ? files.withSyntaxOf(graph.files()) : files;
+  }
+
+  private static <T> Records.Source<T> rows(FileInput files, Function<Fields, T> parser) {
+    return Records.columns(files, List.of("set", "id", "weight"), parser).withOptionalLastColumn();
   }
 
   /** An aggregate with an exact sum for each set. */
@@ -202,11 +230,15 @@ final class SeedSets {
     }
     ByteSlice id = row.getId(1);
     byte[] copy = Arrays.copyOfRange(id.array(), id.offset(), id.offset() + id.length());
+    return new Seed(set, copy, weightOf(row));
+  }
+
+  private static double weightOf(Fields row) {
     double weight = row.size() > 2 ? row.getDouble(2) : 1;
     if (!(weight >= 0 && Double.isFinite(weight))) {
       throw new BadRecordException("a weight that is finite and not negative");
     }
-    return new Seed(set, copy, weight);
+    return weight;
   }
 
   private void read(Partition partition) {

@@ -66,11 +66,9 @@ class ParsingSink<T> implements RecordSink {
     return source.prose().equals(Optional.of(Records.Quotes.LITERAL));
   }
 
-  /** A file whose header is detected is a list beside the input, to which no option need apply. */
   @Override
   public boolean checksComments() {
-    return source.files().syntax().comment().isEmpty()
-        && source.files().header() != FileInput.Header.DETECTED;
+    return source.files().syntax().comment().isEmpty() && textLayout() != TextLayout.LINES;
   }
 
   @Override
@@ -80,9 +78,14 @@ class ParsingSink<T> implements RecordSink {
         new BatchFields(header.file(), names, batch, IntStream.range(0, names.size()).toArray());
     fields.moveTo(0);
     if (!namesColumn(fields) && parses(fields)) {
+      // A file whose header is detected is a list beside the input, to which no option need apply.
+      String advice =
+          source.files().header() == FileInput.Header.DETECTED
+              ? "put a space after the # if it is a comment, or else use commas and name the file *.csv"
+              : "add --comment '#' if such lines are comments, or --comment with a character that starts no line if they are records";
       throw new BadInputException(
-          "%s: the line %s may be a comment or a record; add --comment '#' if such lines are comments, or --comment with a character that starts no line if they are records"
-              .formatted(batch.placeOf(header.file(), 0), batch.show(0)));
+          "%s: the line %s may be a comment or a record; %s"
+              .formatted(batch.placeOf(header.file(), 0), batch.show(0), advice));
     }
   }
 

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import tessera.core.input.Split;
+import tessera.core.spi.InputRules;
 
 /**
  * Reads CSV as RFC 4180 defines it, with LF or CRLF line ends and the separator of its {@link
@@ -49,6 +50,7 @@ final class CsvReader {
   private final boolean quotes;
   private final boolean padded;
   private final int comment;
+  private final boolean commentIsGiven;
   private final boolean backslashEscapes;
 
   /** The last record's fields, with their quotes. */
@@ -60,6 +62,7 @@ final class CsvReader {
     quotes = dialect.quotes();
     padded = dialect.padded();
     comment = dialect.comment();
+    commentIsGiven = !split.settings().syntax().comment().isEmpty();
     backslashEscapes = split.settings().backslashEscapes();
     this.window = window;
   }
@@ -126,7 +129,13 @@ final class CsvReader {
   }
 
   /** Hands over the records that begin from {@code start} and before {@code end}. */
-  void read(long start, long end, Selection selection, RecordSink sink, BadRecordLog log)
+  void read(
+      long start,
+      long end,
+      Selection selection,
+      InputRules rules,
+      RecordSink sink,
+      BadRecordLog log)
       throws IOException {
     while (window.position() < start && !window.atEnd()) {
       skipRecord();
@@ -159,10 +168,14 @@ final class CsvReader {
       }
       int scanned = scan();
       int next = scanned == MALFORMED ? window.endOfLine(window.cursor) : scanned;
-      boolean empty = scanned != MALFORMED && isBlank(selection, readsNullMarker);
+      boolean empty =
+          window.buffer[window.cursor] == comment && !commentIsGiven && !rules.isEarlier()
+              ? isComment(next, selection, columns, batch, sink)
+              : (scanned != MALFORMED && isBlank(selection, readsNullMarker));
       boolean bareSpaces = refusesBareSpaces && !empty && scanned != MALFORMED && hasBareSpaces();
       if (!empty && scanned != MALFORMED && !bareSpaces && selection.accepts(fields.count)) {
-        add(batch, columns, next, readsNullMarker);
+        int copy = fill(batch, columns, next, readsNullMarker);
+        batch.addLine(window.position(), copy, copy + next - window.cursor, fields);
       } else if (!empty) {
         // The sink may reject earlier records, which must be logged first.
         batch.flush();
@@ -193,6 +206,30 @@ final class CsvReader {
         || (orSeparators && line.length() == fields.count - 1);
   }
 
+  /**
+   * Lets the sink judge a line that starts with the comment sign, as if tabs split it, and scans
+   * its fields. It is one line in any case, so that all splits agree on where records start.
+   */
+  private boolean isComment(
+      int next, Selection selection, int[] columns, RecordBatch batch, RecordSink sink) {
+    int start = window.cursor;
+    byte[] line =
+        new String(window.buffer, start, next - start, ISO_8859_1)
+            .replace((char) delimiter, '\t')
+            .getBytes(ISO_8859_1);
+    boolean isComment = sink.isComment(line, 0, line.length);
+    if (scanFields(window.buffer, start, next) != next || !selection.accepts(fields.count)) {
+      return true;
+    }
+    if (isComment && sink.checksComments() && FieldRanges.mayStartWithId(window.buffer, start)) {
+      batch.flush();
+      int copy = fill(batch, columns, next, sink.readsNullMarker());
+      batch.locate(window.position(), copy, copy + line.length);
+      sink.requireComment(batch);
+    }
+    return isComment;
+  }
+
   private boolean hasBareSpaces() {
     byte[] text = window.buffer;
     return fields.starts[0] < fields.ends[0]
@@ -203,8 +240,11 @@ final class CsvReader {
     return new String(window.buffer, window.cursor, end - window.cursor, UTF_8).contains("\\\"");
   }
 
-  /** Copies the scanned record into the batch, as the window may move before that is full. */
-  private void add(RecordBatch batch, int[] columns, int end, boolean readsNullMarker) {
+  /**
+   * Copies the scanned record after the batch's last, as the window may move before the batch is
+   * full. Returns where the copy starts.
+   */
+  private int fill(RecordBatch batch, int[] columns, int end, boolean readsNullMarker) {
     if (batch.usedBytes() > BATCH_BYTES) {
       batch.flush();
     }
@@ -230,7 +270,7 @@ final class CsvReader {
             unescape(text, from + 1, to - 1, batch.bytes(), column.starts[record]);
       }
     }
-    batch.addLine(window.position(), copy, copy + length, fields);
+    return copy;
   }
 
   private int unescape(byte[] text, int from, int to, byte[] into, int offset) {
@@ -270,13 +310,18 @@ final class CsvReader {
   }
 
   private int scanBuffered(byte[] text, int recordStart, int limit) {
+    if (text[recordStart] != comment) {
+      return scanFields(text, recordStart, limit);
+    }
+    // It is taken for an empty line.
+    fields.count = 0;
+    fields.add(recordStart, recordStart);
+    return window.endOfLine(recordStart);
+  }
+
+  private int scanFields(byte[] text, int recordStart, int limit) {
     fields.count = 0;
     fields.printable = true;
-    if (text[recordStart] == comment) {
-      // It is taken for an empty line.
-      fields.add(recordStart, recordStart);
-      return window.endOfLine(recordStart);
-    }
     for (int start = recordStart; ; ) {
       int end;
       int separator;

@@ -71,8 +71,7 @@ final class DelimitedLines implements LineParser {
     } else if (text[first] == comment && sink.isComment(text, first, next)) {
       if (checksComments
           && selection.accepts(fields.count)
-          && text[first + 1] != comment
-          && (text[first + 1] & 0xff) > ' ') {
+          && FieldRanges.mayStartWithId(text, first)) {
         batch.flush();
         fill(text, next);
         batch.locate(base + start, start, next);

@@ -79,33 +79,61 @@ final class FieldRanges {
     }
   }
 
-  /**
-   * Takes the quotes off a field, in place, if a writer of TSV must have added them: DuckDB quotes
-   * what has a {@code #}, and it and pandas what has a quote, which they double. No such writer
-   * gives {@code "Heroes"}, so that stays.
-   */
+  /** Takes the quotes off a field, in place, if a writer of TSV must have added them. */
   void unquote(byte[] text, int field) {
-    int first = starts[field] + 1;
-    int last = ends[field] - 1;
-    if (last <= first || text[first - 1] != '"' || text[last] != '"') {
-      return;
+    starts[field] = unquote(text, starts[field], ends[field], /* always= */ false);
+  }
+
+  /**
+   * Unquotes a field of TSV in place, so that it ends where it did, and returns its start. DuckDB
+   * quotes what has a {@code #}. It and pandas also quote what has a quote, which they double, and
+   * Spark puts a backslash before that. No field is well formed in both ways. No such writer gives
+   * {@code "Heroes"}, so that stays.
+   *
+   * @param always whether the writer quotes every field
+   */
+  static int unquote(byte[] text, int start, int end, boolean always) {
+    int first = start + 1;
+    int last = end - 1;
+    if (last < first || text[start] != '"' || text[last] != '"') {
+      return start;
     }
-    boolean needsQuotes = false;
+    boolean hasQuote = ByteSearch.indexOf(text, first, last, (byte) '"') < last;
+    char escape = !hasQuote || escapesAllQuotes(text, first, last, '"') ? '"' : '\\';
+    boolean added =
+        hasQuote
+            ? escapesAllQuotes(text, first, last, escape)
+            : always || ByteSearch.indexOf(text, first, last, (byte) '#') < last;
+    if (!added) {
+      return start;
+    }
+    int length = 0;
     for (int at = first; at < last; at++) {
-      needsQuotes |= text[at] == '#' || text[at] == '"';
-      if (text[at] == '"' && (++at == last || text[at] != '"')) {
-        return;
+      at += isEscape(text, at, escape) ? 1 : 0;
+      text[first + length++] = text[at];
+    }
+    System.arraycopy(text, first, text, end - length, length);
+    // A message may yet show the line.
+    Arrays.fill(text, start, end - length, (byte) ' ');
+    return end - length;
+  }
+
+  private static boolean escapesAllQuotes(byte[] text, int first, int last, char escape) {
+    for (int at = first; at < last; at++) {
+      if (isEscape(text, at, escape) ? ++at == last : text[at] == '"') {
+        return false;
       }
     }
-    if (needsQuotes) {
-      int end = first;
-      for (int at = first; at < last; at++) {
-        at += text[at] == '"' ? 1 : 0;
-        text[end++] = text[at];
-      }
-      starts[field] = first;
-      ends[field] = end;
-    }
+    return true;
+  }
+
+  private static boolean isEscape(byte[] text, int at, char escape) {
+    return text[at] == escape && (text[at + 1] == '"' || text[at + 1] == escape);
+  }
+
+  /** Whether a comment starts as the id {@code #1041} does, with no blank or second sign. */
+  static boolean mayStartWithId(byte[] text, int comment) {
+    return text[comment + 1] != text[comment] && (text[comment + 1] & 0xff) > ' ';
   }
 
   /** Forgets empty fields at the end of a line that has more than so many. */

@@ -61,10 +61,27 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
         return chooseHeader(
             window, dialect, split, at(window, 0, dialect, input, sink), lastComment, sink);
       }
+      if (comment && mayBeFirstRecord(window, input, sink)) {
+        return NONE;
+      }
       lastComment = comment ? at(window, 1, dialect, input, sink) : lastComment;
       window.skipLine(Long.MAX_VALUE);
     }
     return NONE;
+  }
+
+  /** Where no header need follow, the sink must see a comment that ends in a number. */
+  private static boolean mayBeFirstRecord(TextWindow window, OpenSplit input, RecordSink sink) {
+    return input.split.settings().header() == FileInput.Header.DETECTED
+        && sink.checksComments()
+        && !input.rules.isEarlier()
+        && FieldRanges.mayStartWithId(window.buffer, window.cursor)
+        && new String(
+                window.buffer,
+                window.cursor,
+                window.endOfLine(window.cursor) - window.cursor,
+                UTF_8)
+            .matches("(?s).*[0-9]\\W*");
   }
 
   /** The names in the line at the cursor, after so many bytes. */

@@ -18,8 +18,9 @@ import tessera.formats.records.RecordSink.TextLayout;
  *
  * @param separator between fields. In {@link InputKind#TEXT} a space stands for any blanks
  * @param comment starts a comment, or is {@link #NO_COMMENT}
- * @param quotes whether a field of CSV may be in quotes
- * @param padded whether spaces around a field are no part of it
+ * @param quotes whether any field of CSV, or of rows between tabs, may be in quotes
+ * @param padded whether spaces around a field, and quotes that a writer of TSV added, are no part
+ *     of it
  */
 record TextDialect(InputKind kind, char separator, int comment, boolean quotes, boolean padded) {
   /** No byte equals it. */
@@ -100,7 +101,12 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
       if (given.isEmpty() && separator != HIVE) {
         refuseUnsplitRows(input, lines);
       }
-      return new TextDialect(InputKind.TEXT, separator, comment, false, false);
+      return new TextDialect(
+          InputKind.TEXT,
+          separator,
+          comment,
+          isQuoted(lines, settings),
+          !isPart && separator != HIVE);
     }
     if (!hasHeader(settings) && settings.syntax().headerLine().isEmpty()) {
       if (sink.takesFirstFieldsAsEdge() && settings.header() == FileInput.Header.ABSENT) {

@@ -130,11 +130,13 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
         declaresTabs || !fields.isEmpty() ? 0 : widthBetweenTabs(input, dialect, selection, sink);
     boolean tabs = declaresTabs || guessedWidth > 0;
     if (dialect.isCsv()) {
-      new CsvReader(window, dialect, split).read(split.start(), end, selection, sink, log);
+      new CsvReader(window, dialect, split)
+          .read(split.start(), end, selection, input.rules, sink, log);
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, dialect, tabs && !input.rules.isFirst(), sink, log).read(end);
+      new TextRows(window, dialect, tabs && !input.rules.isFirst(), input.rules, sink, log)
+          .read(end);
     } else {
       Separators separators =
           input.rules.isFirst()

@@ -2,17 +2,22 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.util.List;
+import tessera.core.spi.InputRules;
 
 /**
  * Reads lines that hold a key and then any number of values, as exploded rows of two columns. It
  * goes a field at a time, so a line may be longer than the window.
  */
 final class TextRows {
+  private static final String LONGEST_FIELD = "fields of at most 16 MiB";
+
   private final TextWindow window;
   private final int comment;
   private final char separator;
   private final boolean readsNullMarker;
   private final boolean tabSeparated;
+  private final boolean unquotes;
+  private final boolean allQuoted;
   private final RecordSink sink;
   private final BadRecordLog log;
   private final RecordBatch batch;
@@ -31,6 +36,7 @@ final class TextRows {
       TextWindow window,
       TextDialect dialect,
       boolean tabSeparated,
+      InputRules rules,
       RecordSink sink,
       BadRecordLog log) {
     comment = dialect.comment();
@@ -41,6 +47,8 @@ final class TextRows {
     this.log = log;
     this.sink = sink;
     numericIds = sink.hasNumericIds();
+    unquotes = (dialect.padded() || dialect.quotes()) && !rules.isEarlier() && !numericIds;
+    allQuoted = dialect.quotes();
     batch = new RecordBatch(List.of(ValueType.TEXT, ValueType.TEXT), log, sink);
     batch.exploded = true;
   }
@@ -103,7 +111,17 @@ final class TextRows {
             || (separator != ' ' && separator != '\t' && window.buffer[window.cursor] == separator);
     boolean hasValue = false;
     boolean ended = false;
+    boolean mayBeQuoted = unquotes;
     while (!ended) {
+      if (mayBeQuoted && window.cursor < window.filled && window.buffer[window.cursor] == '"') {
+        boolean isFirst = window.position() == firstField;
+        if (!unquote(isFirst)) {
+          window.rejectLongLine(log, LONGEST_FIELD);
+          return;
+        }
+        keyIsMissing |= isFirst && window.buffer[window.cursor] == '\t';
+        mayBeQuoted = false;
+      }
       byte[] text = window.buffer;
       int start = window.cursor;
       if (start < window.filled
@@ -115,12 +133,13 @@ final class TextRows {
       int end = endOfField(text, start);
       if (end == window.filled) {
         if (!extend()) {
-          window.rejectLongLine(log, "fields of at most 16 MiB");
+          window.rejectLongLine(log, LONGEST_FIELD);
           return;
         }
         continue;
       }
       ended = text[end] == '\n';
+      mayBeQuoted = unquotes && text[end] == '\t';
       window.cursor = end + 1;
       end -= ended && end > start && text[end - 1] == '\r' ? 1 : 0;
       if (end > start && keyIsMissing) {
@@ -147,6 +166,34 @@ final class TextRows {
       batch.flush();
       window.skipLine(Long.MAX_VALUE);
     }
+  }
+
+  /**
+   * Unquotes the field of TSV at the cursor, which may hold several ids, and moves the cursor to
+   * them. Returns false if its quote is still open where the longest window ends.
+   */
+  private boolean unquote(boolean isFirst) throws IOException {
+    int end;
+    while ((end = endOfTsvField()) == window.filled) {
+      if (!extend()) {
+        return ByteSearch.indexOf(window.buffer, window.cursor + 1, window.filled, (byte) '"')
+            < window.filled;
+      }
+    }
+    byte[] text = window.buffer;
+    if (!isFirst || text[end] == '\t') {
+      end -= text[end] == '\n' && text[end - 1] == '\r' ? 1 : 0;
+      window.cursor = FieldRanges.unquote(text, window.cursor, end, allQuoted);
+    }
+    return true;
+  }
+
+  private int endOfTsvField() {
+    int end = window.cursor;
+    while (end < window.filled && window.buffer[end] != '\t' && window.buffer[end] != '\n') {
+      end++;
+    }
+    return end;
   }
 
   private void skipByteOrderMark() throws IOException {

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.FileInput;
 import tessera.api.Output;
@@ -27,8 +26,6 @@ import tessera.formats.records.ValueType;
 /** Takes the vectors out of the records of one split, in any {@link VectorColumns}. */
 final class RecordVectors implements RecordSink {
   private static final Pattern BETWEEN_ELEMENTS = Pattern.compile("[\\s,]+");
-
-  private static final int LONGEST_SHORT_VECTOR = 4;
 
   /** What the start of a file shows. */
   record Start(VectorColumns columns, int fields) {}
@@ -99,14 +96,16 @@ final class RecordVectors implements RecordSink {
     if (probe.schema != null && !probe.schema.isTyped() && probe.width > 1) {
       files.sample(List.of(split), probe);
     }
-    return Optional.ofNullable(probe.schema)
-        .filter(schema -> schema.isTyped() || !probe.fields.isEmpty())
-        .map(
-            schema ->
-                new Described(
-                    schema,
-                    new Start(
-                        VectorColumns.choose(schema, input.columns(), probe.fields), probe.width)));
+    Schema schema = probe.schema;
+    if (schema == null || (!schema.isTyped() && probe.lines.isEmpty())) {
+      return Optional.empty();
+    }
+    List<String> first = schema.isTyped() ? List.of() : probe.lines.getFirst();
+    VectorColumns columns = VectorColumns.choose(schema, input.columns(), first);
+    if (!schema.isTyped() && !schema.hasNames()) {
+      NumberedHeader.refuse(schema.location(), columns, probe.lines);
+    }
+    return Optional.of(new Described(schema, new Start(columns, probe.width)));
   }
 
   /** How a file of records would be read. */
@@ -117,7 +116,7 @@ final class RecordVectors implements RecordSink {
   private static final class Probe implements RecordSink {
     @Nullable Schema schema;
     int width = 1;
-    List<String> fields = List.of();
+    List<List<String>> lines = List.of();
     boolean takesAllFields;
 
     @Override
@@ -147,23 +146,16 @@ final class RecordVectors implements RecordSink {
 
     @Override
     public void accept(RecordBatch batch) {
-      fields = IntStream.range(0, width).mapToObj(column -> textOf(batch, column, 0)).toList();
-      if (takesAllFields && schema != null && !schema.hasNames() && startsWithPositions(batch)) {
-        throw new BadInputException(
-            "%s: its first line counts the columns; add --header if it names them, as from pandas, or --columns 0..%d if it is a vector"
-                .formatted(schema.location(), width - 1));
-      }
+      lines =
+          IntStream.range(0, Math.min(batch.count(), NumberedHeader.SAMPLED_LINES))
+              .mapToObj(record -> fieldsOf(batch, record))
+              .toList();
       width = batch.fieldsOfFirst();
       throw new EndOfSample();
     }
 
-    /** Among short vectors of whole numbers, such a line is nothing unusual. */
-    private boolean startsWithPositions(RecordBatch batch) {
-      return width > 1
-          && batch.count() > 1
-          && IntStream.range(0, width).allMatch(at -> fields.get(at).equals(Integer.toString(at)))
-          && (width > LONGEST_SHORT_VECTOR
-              || IntStream.range(0, width).anyMatch(at -> textOf(batch, at, 1).contains(".")));
+    private List<String> fieldsOf(RecordBatch batch, int record) {
+      return IntStream.range(0, width).mapToObj(column -> textOf(batch, column, record)).toList();
     }
   }
 

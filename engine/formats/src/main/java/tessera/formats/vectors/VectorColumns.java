@@ -40,7 +40,7 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   }
 
   private static final String RANGE = "..";
-  private static final Pattern NUMBER =
+  static final Pattern NUMBER =
       Pattern.compile("(?i)\\s*[-+]?([0-9]*\\.?[0-9]+\\.?(e[-+]?[0-9]+)?|nan|inf(inity)?)\\s*");
   private static final Pattern FRACTION = Pattern.compile("\\s*[-+]?[0-9]*\\.[0-9]+\\s*");
 
