@@ -56,8 +56,8 @@ public final class ApplicationMaster {
   private static final Duration IDLE_HEARTBEAT = Duration.ofSeconds(1);
   private static final Duration SAVE_WAIT = Duration.ofSeconds(2);
 
-  /** YARN kills a preempted container sooner, but a decommissioned machine may have an hour. */
-  private static final Duration GRACE = Duration.ofMinutes(10);
+  /** Short, so that a notice ends with its container: a successor may get the same name. */
+  private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(3);
 
   private static final int LAUNCH_THREADS = 16;
   private static final int DIAGNOSTIC_CHARACTERS = 1500;
@@ -70,7 +70,7 @@ public final class ApplicationMaster {
   private final AMRMClient<ContainerRequest> resourceManager = AMRMClient.createAMRMClient();
   private final NMClient nodeManagers = NMClient.createNMClient();
   private final ProtocolClient leader =
-      ProtocolClient.connect(Path.of(LaunchContexts.CLUSTER)).withTimeout(GRACE);
+      ProtocolClient.connect(Path.of(LaunchContexts.CLUSTER)).withTimeout(NOTICE_TIMEOUT);
   private final long startNanos = System.nanoTime();
 
   // HDFS and the NodeManagers can be slow, and must not delay heartbeats to the ResourceManager.
@@ -86,8 +86,7 @@ public final class ApplicationMaster {
   private MasterState state;
   private final Map<Request, ContainerRequest> outstanding = new HashMap<>();
   private Set<String> blacklist = Set.of();
-  private final Warnings warnings =
-      new Warnings(Thread::startVirtualThread, leader::giveNotice, givenUp::add);
+  private final Warnings warnings;
   private long lastRequestId;
 
   private ApplicationMaster() throws IOException, InterruptedException {
@@ -100,6 +99,9 @@ public final class ApplicationMaster {
     recorder = new StateRecorder(staging::save, SAVE_WAIT);
     contexts = new LaunchContexts(spec, staging.archives());
     placement = new ContainerPlacement(spec.controllerHosts(), spec.workers());
+    warnings =
+        new Warnings(
+            Thread::startVirtualThread, leader::giveNotice, placement::replace, givenUp::add);
   }
 
   /** Returns once {@code yarn down} has asked for the end. The caller must then exit. */
@@ -191,11 +193,7 @@ public final class ApplicationMaster {
     for (Container container : response.getContainersFromPreviousAttempts()) {
       resourceManager.releaseAssignedContainer(container.getId());
     }
-    warnings.heed(
-        response,
-        placement.assignments().stream()
-            .filter(node -> !placement.isController(node.slot()))
-            .toList());
+    warnings.heed(response, placement.runningWorkers());
     request(placement.demand(response.getNumClusterNodes(), now()));
     state = state.with(placement.assignments());
     if (!state.equals(before)) {

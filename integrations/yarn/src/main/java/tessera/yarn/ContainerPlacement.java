@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Decides which containers to ask for and which to accept. It does no I/O and reads no clock.
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * RUNNING    has a container.       When that ends: PINNED, or ANYWHERE for a worker whose
- *                                   machine is lost or keeps failing.
+ *                                   machine is lost or keeps failing, or that is replaced.
  * PINNED     asks for one machine.  When it is granted: RUNNING. A worker that has waited
  *                                   for 30 s: ANYWHERE.
  * ANYWHERE   asks for any machine.  When one with few enough workers is granted: RUNNING.
@@ -24,7 +25,8 @@ import java.util.stream.IntStream;
  *
  * <p>Controllers start PINNED and never leave their machines, so their addresses stay valid, and
  * the port lets only one process have each id. A worker goes back to its machine if it can because
- * its checkpoint files are still there.
+ * its checkpoint files are still there. One that is {@linkplain #replace replaced} runs on outside
+ * its slot, so that it can hand those files to its successor.
  */
 final class ContainerPlacement {
   /** A container that a slot lacks. The host is empty if any machine will do. */
@@ -69,6 +71,7 @@ final class ContainerPlacement {
   }
 
   private final List<Slot> slots = new ArrayList<>();
+  private final List<NodeContainer> replaced = new ArrayList<>();
   private final int controllers;
   private final Map<String, Long> excludedUntilMillis = new HashMap<>();
   private int machines = 1;
@@ -105,6 +108,12 @@ final class ContainerPlacement {
   void recover(List<NodeContainer> saved, Set<String> running) {
     for (NodeContainer assignment : saved) {
       growTo(assignment.slot() + 1 - controllers);
+      if (assignment.replaced()) {
+        if (running.contains(assignment.container())) {
+          replaced.add(assignment);
+        }
+        continue;
+      }
       Slot slot = slots.get(assignment.slot());
       slot.name = assignment.name();
       slot.host = assignment.host();
@@ -115,10 +124,25 @@ final class ContainerPlacement {
 
   /** What {@link #recover} needs. */
   List<NodeContainer> assignments() {
-    return slots.stream()
-        .filter(slot -> slot.state != State.ANYWHERE && !slot.container.isEmpty())
-        .map(Slot::assignment)
-        .toList();
+    return withReplaced(
+        slots.stream().filter(slot -> slot.state != State.ANYWHERE && !slot.container.isEmpty()));
+  }
+
+  List<NodeContainer> runningWorkers() {
+    return withReplaced(workers().stream().filter(slot -> slot.state == State.RUNNING));
+  }
+
+  private List<NodeContainer> withReplaced(Stream<Slot> placed) {
+    return Stream.concat(placed.map(Slot::assignment), replaced.stream()).toList();
+  }
+
+  /** Asks for a successor to a worker that still runs, unless that has been done. */
+  void replace(NodeContainer worker) {
+    Slot slot = slots.get(worker.slot());
+    if (slot.state == State.RUNNING && slot.container.equals(worker.container())) {
+      replaced.add(new NodeContainer(slot.number, slot.name, slot.host, slot.container, true));
+      slot.state = State.ANYWHERE;
+    }
   }
 
   /** Advances the timers, given how many machines YARN has. */
@@ -178,8 +202,12 @@ final class ContainerPlacement {
 
   /** Returns what ran in a container that has ended, or empty if it was not in use. */
   Optional<NodeContainer> ended(String container, boolean machineLost, long now) {
+    Optional<NodeContainer> leaver =
+        replaced.stream().filter(each -> each.container().equals(container)).findAny();
+    leaver.ifPresent(replaced::remove);
     for (Slot slot : slots) {
-      if (slot.state == State.RUNNING && slot.container.equals(container)) {
+      // A slot that has found no successor yet goes back to its files, as any other does.
+      if ((slot.state == State.RUNNING || leaver.isPresent()) && slot.container.equals(container)) {
         slot.failures = now - slot.startedMillis < STABLE_MILLIS ? slot.failures + 1 : 0;
         boolean moves = !isController(slot.number) && (machineLost || exclude(slot, now));
         slot.state = moves ? State.ANYWHERE : State.PINNED;
@@ -187,7 +215,7 @@ final class ContainerPlacement {
         return Optional.of(slot.assignment());
       }
     }
-    return Optional.empty();
+    return leaver;
   }
 
   /**
@@ -227,7 +255,8 @@ final class ContainerPlacement {
    */
   private String unusedName(String host) {
     String prefix = host.replaceAll("[^A-Za-z0-9._-]", "_") + "-";
-    List<String> used = placedWorkers().stream().map(worker -> worker.name).toList();
+    List<String> used =
+        withReplaced(placedWorkers().stream()).stream().map(NodeContainer::name).toList();
     return IntStream.iterate(1, n -> n + 1)
         .mapToObj(n -> prefix + n)
         .filter(name -> !used.contains(name))

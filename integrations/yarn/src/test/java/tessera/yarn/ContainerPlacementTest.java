@@ -122,6 +122,34 @@ class ContainerPlacementTest {
     assertThat(placement.ended("2@b", false, now)).as("reported late").isEmpty();
   }
 
+  @Test
+  void replacedWorkerRunsBesideItsSuccessorUnderTheNextMasterToo() {
+    startAll();
+    placement.replace(placement.runningWorkers().getLast());
+    assertThat(demand().requests()).containsOnly(anywhere(2));
+    placement.granted(2, "b", "next", now);
+    List<NodeContainer> saved = placement.assignments();
+
+    placement = new ContainerPlacement(List.of("a"), 2);
+    placement.recover(saved, Set.of("0@a", "1@a", "2@b", "next"));
+
+    assertThat(placement.runningWorkers())
+        .extracting(NodeContainer::name)
+        .containsExactly("a-1", "b-2", "b-1");
+    assertThat(placement.ended("2@b", true, now).map(NodeContainer::name)).contains("b-1");
+    assertThat(placement.runningWorkers()).hasSize(2);
+    assertThat(demand().requests()).isEmpty();
+  }
+
+  @Test
+  void replacedWorkerThatEndsWithoutASuccessorReturnsToItsMachine() {
+    startAll();
+    placement.replace(placement.runningWorkers().getLast());
+    placement.ended("2@b", false, now);
+    assertThat(demand().requests()).containsOnly(new Request(2, "b"));
+    assertThat(grant(2, "b").name()).isEqualTo("b-1");
+  }
+
   private void startAll() {
     demand();
     grant(0, "a");

@@ -25,7 +25,10 @@ class WarningsTest {
 
   private final List<Runnable> background = new ArrayList<>();
   private final List<String> calls = new ArrayList<>();
-  private final Warnings warnings = new Warnings(background::add, this::giveNotice, this::giveBack);
+  private final List<String> replaced = new ArrayList<>();
+  private final Warnings warnings =
+      new Warnings(
+          background::add, this::giveNotice, worker -> replaced.add(worker.name()), this::giveBack);
   private boolean leaderAnswers = true;
 
   @Test
@@ -66,14 +69,49 @@ class WarningsTest {
   }
 
   @Test
-  void containerIsGivenBackThoughNoLeaderAnswers() {
+  void containerIsKeptUntilALeaderSaysThatItHasHandedOver() {
     leaderAnswers = false;
     response.setUpdatedNodes(List.of(report("host-5", NodeState.DECOMMISSIONING)));
 
     heartbeat();
 
     background.forEach(Runnable::run);
-    assertThat(calls).containsExactly("back: 5");
+    assertThat(calls).isEmpty();
+    assertThat(replaced).containsExactly("w5");
+
+    background.clear();
+    response.setUpdatedNodes(List.of());
+    leaderAnswers = true;
+    heartbeat();
+
+    background.forEach(Runnable::run);
+    assertThat(calls).containsExactly("notice to w5", "back: 5");
+  }
+
+  @Test
+  void preemptedWorkerIsReplacedOnlyIfItLingers() {
+    leaderAnswers = false;
+    response.setPreemptionMessage(
+        PreemptionMessage.newInstance(
+            StrictPreemptionContract.newInstance(Set.of(PreemptionContainer.newInstance(id(1)))),
+            PreemptionContract.newInstance(List.of(), Set.of())));
+    for (int notice = 0; notice < Warnings.NOTICES_TO_REPLACE; notice++) {
+      heartbeat();
+      background.removeFirst().run();
+    }
+    assertThat(replaced).isEmpty();
+
+    heartbeat();
+
+    assertThat(replaced).containsExactly("w1");
+  }
+
+  @Test
+  void nextMasterGoesOnWithAHandOverThoughYarnDoesNotWarnAgain() {
+    warnings.heed(response, List.of(new NodeContainer(1, "w1", "host-1", id(1).toString(), true)));
+
+    background.forEach(Runnable::run);
+    assertThat(calls).containsExactly("notice to w1", "back: 1");
   }
 
   private void heartbeat() {
