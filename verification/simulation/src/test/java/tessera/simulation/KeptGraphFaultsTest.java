@@ -12,9 +12,15 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Merge;
+import tessera.api.Partitioner;
+import tessera.api.ServedTable;
 import tessera.core.store.StoreCopy;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 import tessera.protocol.JobState;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
@@ -220,6 +226,71 @@ class KeptGraphFaultsTest {
       graphs.ask(graphs.drop(KeptInfo.BASE));
       graphs.runFor(90);
       assertThat(graphs.world.shared().filesUnder(World.SHARED + "/store")).isEmpty();
+    }
+  }
+
+  /** Only one of the jobs that save the column and then change the graph is given the store. */
+  @ParameterizedTest
+  @CsvSource({"1,1", "1,2", "2,2"})
+  void storedColumnSurvivesThoughOtherJobsHadNoStore(int stored, int last) {
+    try (KeptGraphs graphs = withColumns(1, "")) {
+      for (int change = 1; change <= last; change++) {
+        graphs.store = change == stored ? World.SHARED + "/store" : "";
+        graphs.run(CHANGES.get(change));
+      }
+      graphs.store = "";
+
+      graphs.erase(graphs.cluster.workers());
+
+      Map<String, String> values = graphs.export("pr");
+      Map<String, String> expected =
+          graphs.outputOf("pagerank --input links --ids text --iterations 3");
+      if (last == 2) {
+        expected
+            .keySet()
+            .retainAll(
+                graphs
+                    .outputOf(
+                        "pagerank --input links --ids text --iterations 1 --changes changes --removed removed")
+                    .keySet());
+      }
+      assertThat(values).containsAllEntriesOf(expected);
+    }
+  }
+
+  @Test
+  void lostAndDroppedGraphOnWhichAServingJobBeganHoldsUpNoDrain() {
+    try (KeptGraphs graphs = withColumns(1, "")) {
+      List<Long> counted = new ArrayList<>();
+      graphs.cluster.offer(
+          "serving",
+          () ->
+              (tables, options) -> {
+                Graph graph =
+                    Graph.declare(tables, "graph", GraphInput.from(options, GraphInput.Use.FOLLOW));
+                ServedTable.declare(
+                    tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
+                return controller -> {
+                  counted.add(graph.edgeCount(controller));
+                  controller.serveForever();
+                };
+              });
+      graphs.store = World.SHARED + "/store";
+      Submission job = graphs.start("serving --graph web");
+      graphs.runFor(30);
+      graphs.erase(graphs.cluster.workers());
+      graphs.ask(graphs.drop(KeptInfo.BASE));
+      graphs.runFor(60);
+      counted.clear();
+
+      assertThat(
+              graphs.ask(
+                  new Request.Drain(graphs.cluster.nameOf(graphs.cluster.workers().getFirst()))))
+          .isInstanceOf(Reply.Accepted.class);
+
+      graphs.await(() -> !counted.isEmpty());
+      assertThat(counted).containsOnly(602L);
+      assertThat(job.failure()).isEmpty();
     }
   }
 

@@ -183,7 +183,7 @@ final class Leader {
     catalog.tick(
         version ->
             submissions.hasPinned(version)
-                || jobs.all().stream().anyMatch(job -> job.metadata().hasPinned(version)));
+                || jobs.all().stream().anyMatch(job -> job.needsVersion(version)));
     store.tick();
     retainJars();
     formerJars.tick(jars::digestsOfJobs, jars::isAllOnEnoughDisks);

@@ -119,6 +119,15 @@ public final class StoreCopy {
     return records.getLast().directory;
   }
 
+  /** The store that has the directory. */
+  public String location() {
+    return StoreLayout.storeOf(directory());
+  }
+
+  public Volumes volumes() {
+    return volumes;
+  }
+
   /** The latest copy, unless it is known to have lost a file. */
   public Optional<Manifest> manifest() {
     return lastCopy().filter(this::isWhole);

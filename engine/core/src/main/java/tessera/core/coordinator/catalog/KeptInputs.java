@@ -21,6 +21,7 @@ import tessera.core.metadata.MetadataEntry;
 import tessera.core.metadata.Term;
 import tessera.core.published.StoredPiece;
 import tessera.core.step.KeptInput;
+import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.protocol.Event.Field;
 import tessera.protocol.KeptInfo;
@@ -117,10 +118,22 @@ public final class KeptInputs {
     Map<String, String> hosts = new HashMap<>();
     workers.forEach(worker -> hosts.put(worker.name(), worker.host()));
     Map<String, Long> pinned = pinned(name, job);
+    if (pinned.values().stream().map(catalog::version).anyMatch(Optional::isEmpty)) {
+      // A serving job holds on to them only until it has saved its input.
+      return Optional.empty();
+    }
     Map<String, KeptInput.Piece> pieces = new TreeMap<>();
     piecesOf(pinned.isEmpty() ? recorded.of(name).live : pinned)
         .forEach(piece -> pieces.put(piece.name(), piece.forJob(hosts)));
     return Optional.of(new KeptInput(pieces)).filter(_ -> !pieces.isEmpty());
+  }
+
+  /** The datasets of the pieces that a job has pinned, with that of the base first. */
+  public List<Dataset> datasetsOf(String name, JobMetadata job) {
+    return pinned(name, job).values().stream()
+        .flatMap(version -> catalog.version(version).stream())
+        .map(TableVersion::dataset)
+        .toList();
   }
 
   /** Why a job's pieces must not be committed: they would not fit, or would undo another job's. */

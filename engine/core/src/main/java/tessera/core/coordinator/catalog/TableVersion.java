@@ -115,6 +115,10 @@ final class TableVersion implements Dataset.Owner {
     return contents.info.withCopies(dataset.fewestReadableCopies());
   }
 
+  Dataset dataset() {
+    return dataset;
+  }
+
   Manifest manifest() {
     return dataset.recorded().orElseThrow();
   }

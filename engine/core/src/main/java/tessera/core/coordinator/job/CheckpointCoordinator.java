@@ -320,7 +320,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     }
   }
 
-  private boolean storeLacksInput() {
+  boolean storeLacksInput() {
     return dataset.storeCopy().filter(copy -> !copy.hasInput()).isPresent();
   }
 

@@ -27,8 +27,10 @@ import tessera.core.store.TopUp;
 import tessera.core.task.Scope;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Failure;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.TableInfo;
+import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 
 /** The published tables and kept inputs that one epoch reads and writes. Runs on the event loop. */
@@ -49,6 +51,16 @@ final class EpochPublishedTables {
 
   /** A table that has all its copies, and replaces nothing until the store has it too. */
   private record Storing(StoreCopy copy, long id, Scope scope, Runnable done) {}
+
+  /**
+   * The earlier datasets that bear on whether a new one outlives the workers.
+   *
+   * @param base has the ids of new columns, which cannot be read without it
+   * @param carriedOver what a change of a kept input takes the place of
+   */
+  private record Basis(Optional<Dataset> base, List<Dataset> carriedOver) {
+    static final Basis NONE = new Basis(Optional.empty(), List.of());
+  }
 
   EpochPublishedTables(Catalog catalog, Store store, JobMetadata metadata) {
 
@@ -131,6 +143,7 @@ final class EpochPublishedTables {
           topUp(
               dataset,
               shards.inOrder().stream().map(WriteStep.Written::file).toList(),
+              Basis.NONE,
               barrier,
               safe -> {
                 written.add(
@@ -161,12 +174,23 @@ final class EpochPublishedTables {
           topUp(
               dataset,
               parts.files(),
+              basisOf(kept),
               barrier,
               safe -> {
                 written.add(new StagedPieces(kept, parts, safe));
                 done.accept(report);
               });
         });
+  }
+
+  private Basis basisOf(DriverMessage.WriteKept request) {
+    Optional<String> source = request.kept().source();
+    List<Dataset> read =
+        source.map(name -> catalog.keptInputs.datasetsOf(name, metadata)).orElse(List.of());
+    if (request.kept().target().isEmpty()) {
+      return new Basis(read.stream().findFirst(), List.of());
+    }
+    return request.kept().target().equals(source) ? new Basis(Optional.empty(), read) : Basis.NONE;
   }
 
   private Dataset stage() {
@@ -177,6 +201,7 @@ final class EpochPublishedTables {
   private void topUp(
       Dataset dataset,
       List<EpochMessage.SavedFileReport> files,
+      Basis basis,
       Barrier barrier,
       Consumer<Manifest> done) {
     Manifest manifest = Manifest.of(dataset.id(), files);
@@ -184,21 +209,50 @@ final class EpochPublishedTables {
         relocations -> {
           Manifest safe = manifest.relocated(relocations);
           pin(dataset, safe);
-          storing =
-              StoreLayout.of(metadata.spec())
-                  .map(
-                      layout ->
-                          dataset.copyTo(
-                              layout.kept(dataset.id()), metadata.spec().volumes(), safe))
-                  .map(
-                      copy -> new Storing(copy, safe.id(), barrier.scope, () -> done.accept(safe)));
-          if (storing.isEmpty()) {
-            done.accept(safe);
-          }
+          copyToStore(dataset, safe, basis, barrier.scope, () -> done.accept(safe));
         };
     pin(dataset, manifest);
     writing = Optional.of(new Writing(dataset.topUp(manifest), barrier.scope, copied));
     tick();
+  }
+
+  private void copyToStore(
+      Dataset dataset, Manifest safe, Basis basis, Scope scope, Runnable done) {
+    JobSpec spec = metadata.spec();
+    // What a store has must stay there, though the job that carries it over names none.
+    Optional<StoreCopy> inherited =
+        basis.carriedOver.stream()
+            .flatMap(each -> each.storeCopy().stream())
+            .findFirst()
+            .filter(_ -> spec.store().isEmpty());
+    Optional<StoreLayout> layout =
+        StoreLayout.of(inherited.map(copy -> spec.withStore(copy.location())).orElse(spec));
+    if (layout.isEmpty()) {
+      done.run();
+      return;
+    }
+    Volumes volumes = inherited.map(StoreCopy::volumes).orElse(spec.volumes());
+    // The base goes second, so that it is never tied to a store that does not work.
+    Consumer<Dataset> copyBase =
+        base -> {
+          if (base.storeCopy().isEmpty()) {
+            base.copyTo(layout.get().kept(base.id()), volumes);
+          }
+          storing =
+              Optional.of(new Storing(base.storeCopy().orElseThrow(), base.id(), scope, done));
+        };
+    StoreCopy copy = dataset.copyTo(layout.get().kept(dataset.id()), volumes, safe);
+    storing =
+        Optional.of(
+            new Storing(
+                copy,
+                safe.id(),
+                scope,
+                () ->
+                    basis
+                        .base
+                        .filter(base -> base.recorded().isPresent())
+                        .ifPresentOrElse(copyBase, done)));
   }
 
   /** As for a table. The job is told which of these workers' machines hold each part. */

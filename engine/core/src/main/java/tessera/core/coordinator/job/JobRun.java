@@ -466,6 +466,16 @@ public final class JobRun implements Launcher.Listener {
     return metadata;
   }
 
+  /** Whether it may still read a version in the catalog. A saved input replaces a kept one. */
+  public boolean needsVersion(long version) {
+    if (metadata.hasSavedInput() && !checkpoints.storeLacksInput()) {
+      return metadata.pins.get().stream()
+          .flatMap(pins -> pins.tables().stream())
+          .anyMatch(table -> table.getValue() == version);
+    }
+    return metadata.hasPinned(version);
+  }
+
   public String name() {
     return metadata.spec().name();
   }
