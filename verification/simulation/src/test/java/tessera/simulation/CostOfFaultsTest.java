@@ -150,6 +150,41 @@ class CostOfFaultsTest {
   }
 
   @Test
+  void wholeOutageCountsOnceThoughTheNextLeaderDiesAlone() {
+    wholeOutageAndABriefLeader(/* workersMeetIt= */ false);
+  }
+
+  @Test
+  void wholeOutageCountsOnceThoughWorkersHaveTimedALaterOne() {
+    wholeOutageAndABriefLeader(/* workersMeetIt= */ true);
+  }
+
+  private void wholeOutageAndABriefLeader(boolean workersMeetIt) {
+    Submission job = run(1);
+    Machine controller = cluster.controllers().getFirst();
+    awaitRound(job, 5);
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(60 * SECOND);
+    cluster.start(controller);
+    world.eventQueue().runFor(8 * SECOND);
+    if (workersMeetIt) {
+      cluster.start(cluster.workers().getFirst());
+      world.eventQueue().runFor(SECOND);
+    }
+    controller.kill();
+    cluster.machines().stream().filter(each -> each.process().isEmpty()).forEach(cluster::start);
+    awaitRound(job, 15);
+    cluster.machines().forEach(Machine::kill);
+    cluster.machines().forEach(cluster::start);
+    await(() -> job.state() == JobState.DONE);
+
+    assertThat(numbers(job, "recovery", "lost_seconds"))
+        .satisfiesExactly(
+            first -> assertThat(first).isBetween(67.0, 80.0),
+            second -> assertThat(second).isLessThan(10));
+  }
+
+  @Test
   void outageCountsOnceThoughTheNextLeaderDiesBeforeTheRecovery() {
     Submission job = run(1);
     Machine controller = cluster.controllers().getFirst();

@@ -33,13 +33,13 @@ public final class EventLog {
   /** The page of rarer events from pages that have gone. */
   private static final long OLD = 0;
 
+  /**
+   * Its date is set back by any outage that is not yet counted, so the next leader inherits that.
+   */
   private record Page(List<Event> events, @Since(10) long writtenUnixMillis) {}
 
   /** Shares the events' clock, and is written with them. */
   public final Phases phases;
-
-  /** From the last write of an earlier term to the start of this one, by two machines' clocks. */
-  public final long nanosBeforeTerm;
 
   private final Term term;
   private final Scheduler scheduler;
@@ -49,6 +49,7 @@ public final class EventLog {
   private final Map<String, Status.EventCount> counts = new TreeMap<>();
   private final Consumer<Event> listener;
   private long originNanos;
+  private long uncountedMillis;
   private int lastPageChars;
 
   EventLog(Term term, Scheduler scheduler, String prefix, Consumer<Event> listener) {
@@ -62,9 +63,9 @@ public final class EventLog {
       pages.put(number, new ArrayList<>(page.getValue().events));
       written = Math.max(written, page.getValue().writtenUnixMillis);
     }
-    nanosBeforeTerm = written == 0 ? 0 : Math.max(0, scheduler.unixMillis() - written) * 1_000_000;
     pages.values().forEach(page -> page.forEach(this::count));
     restartClock();
+    uncountedMillis = written == 0 ? 0 : Math.max(0, scheduler.unixMillis() - written);
     phases = new Phases(term, "phases-of-" + prefix, this::elapsedNanos);
   }
 
@@ -73,6 +74,26 @@ public final class EventLog {
     double seconds =
         last(_ -> true).flatMap(event -> event.get("at")).map(Double::parseDouble).orElse(0.0);
     originNanos = scheduler.nowNanos() - (long) (seconds * 1e9);
+    forgetOutages();
+  }
+
+  /** The time between leaders since the job last ran, by their machines' clocks. */
+  public long outageNanos() {
+    return uncountedMillis * 1_000_000;
+  }
+
+  public void forgetOutages() {
+    uncountedMillis = 0;
+  }
+
+  /** The first later term in which the job had an event, or the greatest long. */
+  public long firstTermAfter(long earlier) {
+    return pages.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(event -> Term.of(event.serial()))
+        .filter(each -> each > earlier)
+        .min()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** Adds time that no leader was there to count. */
@@ -154,7 +175,8 @@ public final class EventLog {
       if (page == null) {
         changes.delete(prefix + number);
       } else {
-        changes.put(prefix + number, Page.class, new Page(page, scheduler.unixMillis()));
+        changes.put(
+            prefix + number, Page.class, new Page(page, scheduler.unixMillis() - uncountedMillis));
       }
     }
     unwritten.clear();

@@ -113,6 +113,7 @@ final class Downtime {
           interruption.fault ? "recovery" : "moved",
           EventFields.withSlowest(fields, slowestWorker));
     }
+    metadata.events.forgetOutages();
     interruption = null;
     inFirstLoad = false;
   }

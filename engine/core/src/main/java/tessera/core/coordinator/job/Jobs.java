@@ -108,8 +108,10 @@ public final class Jobs {
         .flatMap(each -> each.leaderlessMillis().entrySet().stream())
         .filter(gap -> gap.getKey() > sinceTerm)
         .forEach(gap -> millis.merge(gap.getKey(), gap.getValue(), Math::min));
-    return millis.isEmpty() && !job.job().serves()
-        ? job.events.nanosBeforeTerm
+    long nextTerm = job.events.firstTermAfter(sinceTerm);
+    boolean firstIsTimed = millis.keySet().stream().anyMatch(each -> each <= nextTerm);
+    return !firstIsTimed && !job.job().serves()
+        ? job.events.outageNanos()
         : millis.values().stream().mapToLong(each -> each * 1_000_000).sum();
   }
 
