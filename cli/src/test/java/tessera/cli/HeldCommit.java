@@ -3,7 +3,9 @@ package tessera.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.cli.Command.eventually;
 
+import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +20,8 @@ final class HeldCommit {
 
   /** The first thing that the commit removes. */
   private final Path earlierClaim;
+
+  private Closeable marker = () -> {};
 
   /** Before the job is started. */
   HeldCommit(Path output) throws IOException {
@@ -35,13 +39,15 @@ final class HeldCommit {
 
   void awaitBegun() throws IOException {
     open(list());
-    open(output.resolve("_SUCCESS"));
+    // It is read again before each claim is revoked, so it stays open.
+    marker = new RandomAccessFile(output.resolve("_SUCCESS").toFile(), "rw");
     eventually().until(() -> Files.notExists(earlierClaim));
     Files.delete(output.resolve("_SUCCESS"));
   }
 
   void release() throws IOException {
     open(list());
+    marker.close();
   }
 
   private Path list() {
