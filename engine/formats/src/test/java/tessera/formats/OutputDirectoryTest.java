@@ -194,14 +194,12 @@ class OutputDirectoryTest {
       if (!commit.output.isPending(commit.publication)) {
         return;
       }
-      // The marker of an earlier claim knows its files only by their lengths.
-      String text = earlierClaim.equals("published") ? "later" : "x";
-      Path later = Files.writeString(directory.resolve("part-00000"), text);
+      Path later = Files.writeString(directory.resolve("part-00000"), "x");
       Files.setLastModifiedTime(later, FileTime.fromMillis(0));
 
       assertThatThrownBy(() -> commit.output.publish(commit.publication), "call %d", works)
           .hasMessageFindingMatch("was changed|appeared");
-      assertThat(later).hasContent(text);
+      assertThat(later).hasContent("x");
     }
   }
 
@@ -380,6 +378,67 @@ class OutputDirectoryTest {
     assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining("was changed");
 
     assertThat(directory.resolve("_SUCCESS")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+  void inACopiedDirectoryAPartOfAnOldOnesLengthIsLeftAlone(boolean byTessera, boolean begun)
+      throws IOException {
+    Stopped commit = stopAndCopyDirectory(byTessera, begun);
+    Path mine = Files.writeString(directory.resolve("part-00001"), "x");
+
+    assertThatThrownBy(() -> commit.output.publish(commit.publication))
+        .hasMessageFindingMatch("was changed|appeared");
+    assertThat(mine).hasContent("x");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inACopiedDirectoryOldPartsAreKnownByTheirChecksums(boolean begun) throws IOException {
+    Stopped commit = stopAndCopyDirectory(/* byTessera= */ true, begun);
+    commit.output.publish(commit.publication);
+    assertThat(commit.output.whyNotPublished()).isEmpty();
+  }
+
+  private Stopped stopAndCopyDirectory(boolean byTessera, boolean begun) throws IOException {
+    if (byTessera) {
+      publish(claim(true), "part-00000", "part-00001");
+    } else {
+      Files.write(directory.resolve("part-00001"), new byte[1]);
+    }
+    OutputDirectory output = claim(true);
+    Publication publication = prepare(output, "part-00000", "part-00001");
+    if (begun) {
+      Files.deleteIfExists(directory.resolve("_SUCCESS"));
+      Files.deleteIfExists(directory.resolve("part-00000"));
+      moveFirstPart(output, publication);
+    }
+    try (Stream<Path> all = Files.walk(directory)) {
+      for (Path file : all.toList()) {
+        Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+      }
+    }
+    return new Stopped(output, publication);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitMayBeGivenUpOnlyWhileAFileIsInItsWay(boolean begun) throws IOException {
+    OutputDirectory output = claim();
+    Map<String, String> winners = new TreeMap<>();
+    for (String name : List.of("part-00000", "part-00001")) {
+      winners.put(name, output.stage(name, new byte[1], 1));
+    }
+    Publication publication = output.prepare(winners, false, 1);
+    if (begun) {
+      moveFirstPart(output, publication);
+    }
+    Path mine = Files.writeString(directory.resolve("part-00001"), "x");
+    assertThatThrownBy(() -> output.publish(publication)).hasMessageContaining("appeared");
+    assertThat(output.isGivenUp(publication)).isTrue();
+
+    Files.delete(mine);
+    assertThat(output.isGivenUp(publication)).isFalse();
   }
 
   @Test

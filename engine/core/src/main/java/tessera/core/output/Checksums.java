@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,7 +18,8 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * The CRC-32C of each staged file, as its writer computed it. They are kept in the staging
- * directory, and read only if a moved file cannot be known by its version. Methods block.
+ * directory and then in the marker, for files that cannot be known by their versions. Methods
+ * block.
  */
 final class Checksums {
   private static final String FILE = "_checksums-";
@@ -51,6 +53,10 @@ final class Checksums {
       }
     }
     return checksums;
+  }
+
+  static String toHex(int checksum) {
+    return HexFormat.of().toHexDigits(checksum);
   }
 
   static boolean matches(FileStore files, FileStore.Entry file, int checksum) throws IOException {

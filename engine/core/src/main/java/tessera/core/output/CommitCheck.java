@@ -106,9 +106,9 @@ final class CommitCheck {
   private List<FileStore.Entry> foreignAmong(
       List<FileStore.Entry> present, List<FileStore.Entry> staged) throws IOException {
     Map<String, String> versions = recordedVersions();
-    boolean byVersion =
-        staged.stream().anyMatch(each -> each.version().equals(versions.get(each.name())));
-    return new PreparedOver(output, publication).foreignAmong(present, byVersion);
+    boolean wasCopied =
+        staged.stream().noneMatch(each -> each.version().equals(versions.get(each.name())));
+    return new PreparedOver(output, publication).foreignAmong(present, wasCopied);
   }
 
   private OldFiles oldFiles() throws IOException {
@@ -177,8 +177,24 @@ final class CommitCheck {
     return known ? Progress.SOME_MOVED : Progress.UNVERIFIED;
   }
 
+  /** Whether the commit would fail until somebody's file is moved away. */
+  boolean hasFileInTheWay() throws IOException {
+    // Listed before the bin is seen to exist, so none of these is one of the new files.
+    List<FileStore.Entry> present = Claims.Listing.of(files, location).content();
+    return (progress() == Progress.NOTHING_MOVED && files.describe(output.bin()).isPresent())
+        ? oldFiles().firstInTheWay(present, publication.winners().keySet()).isPresent()
+        : firstWithAStagedName().isPresent();
+  }
+
   /** After an interruption: throws if somebody's file has taken the name of one that is staged. */
   void requireFreeNames() throws IOException {
+    Optional<FileStore.Entry> file = firstWithAStagedName();
+    if (file.isPresent()) {
+      throw OldFiles.appeared(file.get());
+    }
+  }
+
+  private Optional<FileStore.Entry> firstWithAStagedName() throws IOException {
     Map<String, FileStore.Entry> taken = new TreeMap<>();
     for (FileStore.Entry entry : files.list(location)) {
       String stagedName = publication.winners().get(entry.name());
@@ -189,7 +205,7 @@ final class CommitCheck {
     List<FileStore.Entry> staged = files.list(output.staging());
     taken.keySet().retainAll(OutputFiles.lengthsOf(staged).keySet());
     if (taken.isEmpty()) {
-      return;
+      return Optional.empty();
     }
     List<FileStore.Entry> named = taken.values().stream().filter(oldFiles()::mayInclude).toList();
     Set<FileStore.Entry> old = new HashSet<>(named);
@@ -202,8 +218,9 @@ final class CommitCheck {
       if (checksum != null
           && !Checksums.matches(files, file.getValue(), checksum)
           && output.isPending(publication)) {
-        throw OldFiles.appeared(file.getValue());
+        return Optional.of(file.getValue());
       }
     }
+    return Optional.empty();
   }
 }

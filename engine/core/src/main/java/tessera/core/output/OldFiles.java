@@ -70,14 +70,17 @@ record OldFiles(Optional<Set<String>> recorded, boolean followsOthers, Optional<
    * file, or one that readers would take for a part of the new output.
    */
   List<FileStore.Entry> among(List<FileStore.Entry> content, Set<String> newNames) {
-    Predicate<FileStore.Entry> inTheWay = inTheWayOf(newNames);
-    Predicate<FileStore.Entry> isOld = replacedBy(newNames);
-    for (FileStore.Entry entry : content) {
-      if (inTheWay.test(entry) && !isOld.test(entry)) {
-        throw appeared(entry);
-      }
+    Optional<FileStore.Entry> other = firstInTheWay(content, newNames);
+    if (other.isPresent()) {
+      throw appeared(other.get());
     }
-    return content.stream().filter(isOld).toList();
+    return content.stream().filter(replacedBy(newNames)).toList();
+  }
+
+  Optional<FileStore.Entry> firstInTheWay(List<FileStore.Entry> content, Set<String> newNames) {
+    return content.stream()
+        .filter(inTheWayOf(newNames).and(replacedBy(newNames).negate()))
+        .findFirst();
   }
 
   /** Which entries a commit of files with these names would remove or replace. */

@@ -150,7 +150,13 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     Map<String, Long> lengths = OutputFiles.lengthsOf(staged);
     Map<String, String> all = new TreeMap<>(winners);
     List<Long> bytes = all.values().stream().map(name -> lengths.getOrDefault(name, 0L)).toList();
-    Marker marker = new Marker(job, claim, List.copyOf(all.keySet()), bytes);
+    Map<String, Integer> recorded = Checksums.recordedAmong(files, staged);
+    List<String> checksums =
+        all.values().stream()
+            .map(name -> Optional.ofNullable(recorded.get(name)))
+            .map(checksum -> checksum.map(Checksums::toHex).orElse(Marker.UNKNOWN))
+            .toList();
+    Marker marker = new Marker(job, claim, List.copyOf(all.keySet()), bytes, checksums);
     all.put(SUCCESS, write(SUCCESS, marker.encode(), epoch));
     // Listed after the marker was staged: whoever removes the owner entry later will see it.
     staged = files.list(staging());
@@ -177,7 +183,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .toList();
     Publication publication = new Publication(location, all, overwrite, BIN, lower);
     new CommitCheck(this, publication).recordVersions(staged);
-    new PreparedOver(this, publication).record(found);
+    new PreparedOver(this, publication).record(found, old.marker());
     files.write(staging() + "/" + PLAN + Long.toHexString(epoch), publication.encode());
     return publication;
   }
@@ -200,9 +206,13 @@ public record OutputDirectory(FileStore files, String location, long claim) {
         && isPending(publication);
   }
 
-  /** Whether a publication can no longer be finished, and its output is not in place. */
+  /**
+   * Whether a publication cannot be finished as the directory is now, and its output is not in
+   * place.
+   */
   public boolean isGivenUp(Publication publication) throws IOException {
-    return !canFinish(publication) && whyNotInPlace().isPresent();
+    return (!canFinish(publication) || new CommitCheck(this, publication).hasFileInTheWay())
+        && whyNotInPlace().isPresent();
   }
 
   void clearAfterDiscard(Publication publication) throws IOException {

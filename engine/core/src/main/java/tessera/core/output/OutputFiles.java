@@ -41,13 +41,17 @@ public final class OutputFiles {
    * The content of {@code _SUCCESS}. None of these names has a character that JSON must escape.
    *
    * @param bytes the length of each file
+   * @param checksums the CRC-32C of each file in hexadecimal, or {@link #UNKNOWN}
    */
-  record Marker(String job, long claim, List<String> files, List<Long> bytes) {
-    /** A marker need not list its files, or their lengths. */
+  record Marker(
+      String job, long claim, List<String> files, List<Long> bytes, List<String> checksums) {
+    static final String UNKNOWN = "-";
+
+    /** A marker need not list its files, their lengths or their checksums. */
     private static final Pattern JSON =
         Pattern.compile(
             "\\{\"job\":\"([^\"]*)\",\"claim\":\"([0-9a-f]{1,16})\"(?:,\"files\":\\[([^]]*)])?"
-                + "(?:,\"bytes\":\\[([0-9,]*)])?}\n");
+                + "(?:,\"bytes\":\\[([0-9,]*)])?(?:,\"crc32c\":\\[([^]]*)])?}\n");
 
     /** Empty if another program wrote it. */
     static Optional<Marker> parse(String text) {
@@ -60,7 +64,8 @@ public final class OutputFiles {
               json.group(1),
               Long.parseUnsignedLong(json.group(2), 16),
               elements(json, 3).toList(),
-              elements(json, 4).map(Long::valueOf).toList()));
+              elements(json, 4).map(Long::valueOf).toList(),
+              elements(json, 5).toList()));
     }
 
     private static Stream<String> elements(Matcher json, int group) {
@@ -94,10 +99,14 @@ public final class OutputFiles {
     }
 
     byte[] encode() {
-      String list = files.stream().map(name -> '"' + name + '"').collect(Collectors.joining(","));
-      return "{\"job\":\"%s\",\"claim\":\"%x\",\"files\":[%s],\"bytes\":%s}\n"
-          .formatted(job, claim, list, bytes.toString().replace(" ", ""))
+      return "{\"job\":\"%s\",\"claim\":\"%x\",\"files\":[%s],\"bytes\":%s,\"crc32c\":[%s]}\n"
+          .formatted(
+              job, claim, quoted(files), bytes.toString().replace(" ", ""), quoted(checksums))
           .getBytes(UTF_8);
+    }
+
+    private static String quoted(List<String> texts) {
+      return texts.stream().map(text -> '"' + text + '"').collect(Collectors.joining(","));
     }
   }
 

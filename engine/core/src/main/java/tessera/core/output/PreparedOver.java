@@ -7,12 +7,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.encoding.Bytes;
@@ -24,9 +21,10 @@ import tessera.protocol.encoding.Bytes;
  * since. Methods block.
  *
  * <p>A file is known by a <em>fingerprint</em>: its name, length and version, or else its checksum.
- * An earlier commit's fingerprints come from its staging directory, and once that is gone, from its
- * marker. Whoever removes either first copies them into its own staging directory. So they only
- * move towards higher claims, and a reader that goes the same way misses none.
+ * A length alone proves nothing. An earlier commit's fingerprints come from its staging directory,
+ * and once that is gone, from its marker. Whoever removes either first copies them into its own
+ * staging directory. So they only move towards higher claims, and a reader that goes the same way
+ * misses none.
  */
 record PreparedOver(OutputDirectory output, Publication publication) {
   private static final String RECORDED = "_over-";
@@ -34,9 +32,11 @@ record PreparedOver(OutputDirectory output, Publication publication) {
   /** Each line has the name of a staging directory, a slash, and a fingerprint. */
   private static final String EARLIER = "_earlier-";
 
-  void record(List<FileStore.Entry> old) throws IOException {
+  void record(List<FileStore.Entry> old, Optional<Marker> marker) throws IOException {
     if (publication.overwrite()) {
-      files().write(recordFile(), encode(old.stream().map(PreparedOver::fingerprint).toList()));
+      List<String> lines = new ArrayList<>(old.stream().map(PreparedOver::fingerprint).toList());
+      marker.map(PreparedOver::checksumsOf).ifPresent(lines::addAll);
+      files().write(recordFile(), encode(lines));
     }
   }
 
@@ -70,13 +70,20 @@ record PreparedOver(OutputDirectory output, Publication publication) {
    * Those of these files that somebody else has written. None if the publication is from stored
    * format 9 or earlier, which recorded only names.
    *
-   * @param byVersion false if the directory was copied as a whole, so that only lengths tell
+   * @param wasCopied whether the directory was copied as a whole. If not, an old file with a new
+   *     version is one that somebody has put back
    */
-  List<FileStore.Entry> foreignAmong(Collection<FileStore.Entry> present, boolean byVersion)
+  List<FileStore.Entry> foreignAmong(Collection<FileStore.Entry> present, boolean wasCopied)
       throws IOException {
     Optional<String> recorded = OutputFiles.read(files(), recordFile());
+    if (recorded.isEmpty()) {
+      return List.of();
+    }
+    Set<String> known =
+        new TreeSet<>(
+            recorded.get().lines().filter(line -> wasCopied || !isChecksum(line)).toList());
     List<FileStore.Entry> changed =
-        recorded.map(text -> without(text.lines().toList(), present, byVersion)).orElse(List.of());
+        present.stream().filter(file -> !known.contains(fingerprint(file))).toList();
     if (changed.isEmpty()) {
       return changed;
     }
@@ -89,32 +96,20 @@ record PreparedOver(OutputDirectory output, Publication publication) {
       lines.addAll(ofMarker());
     }
     lines.addAll(keptAmong(files().list(output.staging())));
-    List<String> earlier =
-        lines.stream()
-            .map(line -> line.split("/", 2))
-            .filter(fields -> publication.earlierStagings().contains(fields[0]))
-            .map(fields -> fields[fields.length - 1])
-            .toList();
-    boolean hasChecksums = earlier.stream().anyMatch(fingerprint -> !fingerprint.contains("/"));
+    lines.stream()
+        .map(line -> line.split("/", 2))
+        .filter(fields -> publication.earlierStagings().contains(fields[0]))
+        .forEach(fields -> known.add(fields[fields.length - 1]));
+    boolean hasChecksums = known.stream().anyMatch(PreparedOver::isChecksum);
     List<FileStore.Entry> foreign = new ArrayList<>();
-    for (FileStore.Entry file : without(earlier, changed, byVersion)) {
+    for (FileStore.Entry file : changed) {
       Optional<Integer> checksum = hasChecksums ? Checksums.of(files(), file) : Optional.empty();
-      if (checksum.map(Integer::toHexString).filter(earlier::contains).isEmpty()) {
+      if (checksum.map(Checksums::toHex).filter(known::contains).isEmpty()) {
         foreign.add(file);
       }
     }
     foreign.retainAll(Set.copyOf(files().list(output.location())));
     return foreign;
-  }
-
-  private static List<FileStore.Entry> without(
-      List<String> fingerprints, Collection<FileStore.Entry> present, boolean byVersion) {
-    UnaryOperator<String> compared =
-        text -> byVersion ? text : text.replaceFirst("^([^/]*/[^/]*)/.*", "$1");
-    Set<String> known = fingerprints.stream().map(compared).collect(Collectors.toSet());
-    return present.stream()
-        .filter(file -> !known.contains(compared.apply(fingerprint(file))))
-        .toList();
   }
 
   /** A claim that has not prepared has moved nothing. */
@@ -124,7 +119,7 @@ record PreparedOver(OutputDirectory output, Publication publication) {
     if (staged.stream().anyMatch(entry -> entry.name().startsWith(SUCCESS))) {
       String author = staging.substring(staging.lastIndexOf('/') + 1);
       for (int checksum : Checksums.recordedAmong(files(), staged).values()) {
-        lines.add(author + "/" + Integer.toHexString(checksum));
+        lines.add(author + "/" + Checksums.toHex(checksum));
       }
     }
     return lines;
@@ -134,14 +129,25 @@ record PreparedOver(OutputDirectory output, Publication publication) {
     Set<String> lines = new TreeSet<>();
     Optional<Marker> marker = OutputFiles.markerOf(files(), output.location());
     if (marker.isPresent()) {
-      Map<String, Long> lengths = marker.get().lengths();
-      for (FileStore.Entry file : files().list(output.location())) {
-        if (file.name().equals(SUCCESS) || lengths.getOrDefault(file.name(), -1L) == file.bytes()) {
-          lines.add(OutputDirectory.stagingName(marker.get().claim()) + "/" + fingerprint(file));
-        }
-      }
+      String author = OutputDirectory.stagingName(marker.get().claim());
+      checksumsOf(marker.get()).forEach(checksum -> lines.add(author + "/" + checksum));
     }
     return lines;
+  }
+
+  /** Those that it lists, and its own. None if it is from stored format 9 or earlier. */
+  private static List<String> checksumsOf(Marker marker) {
+    if (marker.checksums().size() != marker.files().size()) {
+      return List.of();
+    }
+    List<String> checksums = new ArrayList<>(marker.checksums());
+    byte[] content = marker.encode();
+    checksums.add(Checksums.toHex(Bytes.checksum(content, content.length)));
+    return checksums;
+  }
+
+  private static boolean isChecksum(String fingerprint) {
+    return !fingerprint.contains("/");
   }
 
   private Set<String> keptAmong(List<FileStore.Entry> staged) throws IOException {
