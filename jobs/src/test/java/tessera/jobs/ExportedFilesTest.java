@@ -51,11 +51,27 @@ class ExportedFilesTest {
   }
 
   @Test
-  void quotesStayInTheOutputOfAJobAndBetweenSpaces() {
-    tester.file("part-00000.tsv", "a\t\"#1\"\n").file("links", "a \"#1\"\n");
+  void quotesStayInTheOutputOfAJob() {
+    tester.file("part-00000.tsv", "a\t\"#1\"\n").file("part-00001", "a \"#1\"\n");
 
     assertThat(rank("part-00000.tsv")).containsOnlyKeys("a", "\"#1\"");
-    assertThat(rank("links")).containsOnlyKeys("a", "\"#1\"");
+    assertThat(rank("part-00001")).containsOnlyKeys("a", "\"#1\"");
+    assertThat(rank("part-00001 --rows")).containsOnlyKeys("a", "\"#1\"");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--removed list", "--seeds list", "--vertices list", "--start start.tsv"})
+  void quotedIdIsTheSameInEveryFile(String option) {
+    tester.file("links", "a b\ns#x v\nb a\n").file("list", "a\ns#x\n");
+    tester.file("start.tsv", "a\t0.1\ns#x\t0.9\n");
+    Map<String, String> expected = rank("links " + option);
+    tester.file("list", "a\n\"s#x\"\n").file("start.tsv", "a\t0.1\n\"s#x\"\t0.9\n");
+
+    for (String separator : List.of("\t", " ")) {
+      tester.file("links", "a b\n\"s#x\" v\nb a\n".replace(" ", separator));
+      assertThat(rank("links " + option)).isEqualTo(expected);
+      assertThat(rank("links --rows " + option)).isEqualTo(expected);
+    }
   }
 
   @ParameterizedTest
@@ -74,7 +90,7 @@ class ExportedFilesTest {
   @Test
   void quotesInRowsMayEncloseSeveralTargets() {
     tester.file("rows.tsv", "a\tb\n~#c~\t~d#e b~\r\nb\t~~~#f~~~\t~g~ ~h#~\n".replace('~', '"'));
-    tester.file("plain", "a b\n#c d#e b\nb '#f' 'g' 'h#'\n".replace('\'', '"'));
+    tester.file("plain", "a b\n#c d#e b\nb '''#f''' 'g' h#\n".replace('\'', '"'));
     tester.file("part-00000.tsv", "a\t\"#1\"\n");
 
     assertThat(rank("rows.tsv --rows")).isEqualTo(rank("plain --rows --comment %"));

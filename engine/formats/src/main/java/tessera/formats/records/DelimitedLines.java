@@ -2,7 +2,6 @@ package tessera.formats.records;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
-import tessera.core.spi.InputRules;
 import tessera.formats.records.RecordSink.Separators;
 
 /**
@@ -18,6 +17,7 @@ final class DelimitedLines implements LineParser {
   private final boolean readsNullMarker;
   private final boolean trim;
   private final boolean unquotes;
+  private final boolean unquotesWords;
   private final boolean checksComments;
   private final RecordSink sink;
   private final BadRecordLog log;
@@ -33,7 +33,7 @@ final class DelimitedLines implements LineParser {
       Separators separators,
       int guessedWidth,
       TextDialect dialect,
-      InputRules rules,
+      OpenSplit input,
       RecordSink sink,
       BadRecordLog log) {
     this.guessedWidth = guessedWidth;
@@ -42,8 +42,9 @@ final class DelimitedLines implements LineParser {
     this.selection = selection;
     this.separators = separators;
     trim = dialect.padded() && !sink.keepsSpaces();
-    unquotes = trim && !rules.isEarlier() && !sink.keepsQuotes();
-    checksComments = !rules.isEarlier() && sink.checksComments();
+    unquotes = dialect.padded() && !input.rules.isEarlier() && !sink.keepsQuotes();
+    unquotesWords = !TextDialect.isNamedAsOutput(input.split.location());
+    checksComments = !input.rules.isEarlier() && sink.checksComments();
     this.log = log;
     this.sink = sink;
     columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
@@ -97,7 +98,8 @@ final class DelimitedLines implements LineParser {
     for (int field = 0; field < fields.count; field++) {
       int start = fields.starts[field];
       if (text[start] == '"'
-          && (separators != Separators.BLANKS
+          && (unquotesWords
+              || separators != Separators.BLANKS
               || text[fields.ends[field]] == '\t'
               || (start > line && text[start - 1] == '\t'))) {
         fields.unquote(text, field);

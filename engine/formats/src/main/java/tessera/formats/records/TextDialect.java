@@ -59,6 +59,9 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   private static final Pattern TSV_PART =
       Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}\\.tsv(\\.[a-z0-9]+)?");
 
+  private static final Pattern TEXT_PART =
+      Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}(\\.[a-z0-9]+){0,2}");
+
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
 
   static TextDialect of(OpenSplit input, TextFormat format, RecordSink sink) throws IOException {
@@ -151,6 +154,11 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         .limit(SAMPLED_LINES)
         .map(line -> TIME.matcher(line).replaceAll(time -> time.group().replace(' ', '_')))
         .toList();
+  }
+
+  /** Whether a file is named as a job's output, whose quotes between spaces are part of its ids. */
+  static boolean isNamedAsOutput(String location) {
+    return TEXT_PART.matcher(location).matches();
   }
 
   boolean isCsv() {

@@ -135,8 +135,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (sink.textLayout() == TextLayout.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
     } else if (sink.textLayout() == TextLayout.ROWS) {
-      new TextRows(window, dialect, tabs && !input.rules.isFirst(), input.rules, sink, log)
-          .read(end);
+      new TextRows(window, dialect, tabs && !input.rules.isFirst(), input, sink, log).read(end);
     } else {
       Separators separators =
           input.rules.isFirst()
@@ -148,7 +147,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
                   () ->
                       sink.inFrontOf(
                           new DelimitedLines(
-                              selection, separators, guessedWidth, dialect, input.rules, sink, log),
+                              selection, separators, guessedWidth, dialect, input, sink, log),
                           separators,
                           dialect.comment()));
       window.parseLines(end, parser, log);

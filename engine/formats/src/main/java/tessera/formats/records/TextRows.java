@@ -2,7 +2,6 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.util.List;
-import tessera.core.spi.InputRules;
 
 /**
  * Reads lines that hold a key and then any number of values, as exploded rows of two columns. It
@@ -17,6 +16,7 @@ final class TextRows {
   private final boolean readsNullMarker;
   private final boolean tabSeparated;
   private final boolean unquotes;
+  private final boolean unquotesWords;
   private final boolean allQuoted;
   private final RecordSink sink;
   private final BadRecordLog log;
@@ -36,7 +36,7 @@ final class TextRows {
       TextWindow window,
       TextDialect dialect,
       boolean tabSeparated,
-      InputRules rules,
+      OpenSplit input,
       RecordSink sink,
       BadRecordLog log) {
     comment = dialect.comment();
@@ -47,7 +47,8 @@ final class TextRows {
     this.log = log;
     this.sink = sink;
     numericIds = sink.hasNumericIds();
-    unquotes = (dialect.padded() || dialect.quotes()) && !rules.isEarlier() && !numericIds;
+    unquotes = (dialect.padded() || dialect.quotes()) && !input.rules.isEarlier() && !numericIds;
+    unquotesWords = unquotes && !TextDialect.isNamedAsOutput(input.split.location());
     allQuoted = dialect.quotes();
     batch = new RecordBatch(List.of(ValueType.TEXT, ValueType.TEXT), log, sink);
     batch.exploded = true;
@@ -112,15 +113,18 @@ final class TextRows {
     boolean hasValue = false;
     boolean ended = false;
     boolean mayBeQuoted = unquotes;
+    boolean wasQuoted = false;
     while (!ended) {
       if (mayBeQuoted && window.cursor < window.filled && window.buffer[window.cursor] == '"') {
-        boolean isFirst = window.position() == firstField;
+        long quote = window.position();
+        boolean isFirst = quote == firstField;
         if (!unquote(isFirst)) {
           window.rejectLongLine(log, LONGEST_FIELD);
           return;
         }
         keyIsMissing |= isFirst && window.buffer[window.cursor] == '\t';
         mayBeQuoted = false;
+        wasQuoted = window.position() > quote;
       }
       byte[] text = window.buffer;
       int start = window.cursor;
@@ -142,6 +146,11 @@ final class TextRows {
       mayBeQuoted = unquotes && text[end] == '\t';
       window.cursor = end + 1;
       end -= ended && end > start && text[end - 1] == '\r' ? 1 : 0;
+      if (unquotesWords && !wasQuoted && text[start] == '"') {
+        start = FieldRanges.unquote(text, start, end, allQuoted);
+        keyIsMissing |= start == end && keyStart == keyEnd;
+      }
+      wasQuoted &= !mayBeQuoted;
       if (end > start && keyIsMissing) {
         batch.flush();
         log.addText(
