@@ -126,7 +126,8 @@ class ParsingSink<T> implements RecordSink {
                 .formatted(schema.location(), schema.nameOf(column), schema));
       }
     }
-    begin(new RecordForm.Header(schema.location(), columns.stream().map(schema::nameOf).toList()));
+    header =
+        new RecordForm.Header(schema.location(), columns.stream().map(schema::nameOf).toList());
     int fields = schema.hasNames() ? schema.fields().size() : Collections.max(columns) + 1;
     // Without a header, a field too many may be a value that was cut in two, unless the user chose.
     boolean exact = schema.hasNames() || source.files().columns().isEmpty();
@@ -137,6 +138,7 @@ class ParsingSink<T> implements RecordSink {
   /** In place of {@link #select}, for records that were saved. */
   final void begin(RecordForm.Header selected) {
     header = selected;
+    recordsMayLackLast = (source.optionalLast() || hasProse()) && selected.names().size() > 1;
   }
 
   final RecordForm.Header header() {

@@ -169,7 +169,7 @@ final class CsvReader {
       int scanned = scan();
       int next = scanned == MALFORMED ? window.endOfLine(window.cursor) : scanned;
       boolean empty =
-          window.buffer[window.cursor] == comment && !commentIsGiven && !rules.isEarlier()
+          (window.buffer[window.cursor] == comment && !commentIsGiven && !rules.isEarlier())
               ? isComment(next, selection, columns, batch, sink)
               : (scanned != MALFORMED && isBlank(selection, readsNullMarker));
       boolean bareSpaces = refusesBareSpaces && !empty && scanned != MALFORMED && hasBareSpaces();

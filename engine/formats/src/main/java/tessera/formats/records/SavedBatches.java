@@ -23,7 +23,7 @@ import tessera.internal.Varints;
  * <pre>
  * batch    whether it is of Parquet, the columns' types, and the records after their number
  * record   its position as a difference from the last, and a value for each column
- * value    a mark, and unless it is null: a text after its length, a varint, a double, a decimal
+ * value    a mark, and unless it is null or left out: a text after its length, a varint, a double, a decimal
  *          as text, or the type and the number of a list's elements and then those values
  * </pre>
  */
@@ -31,6 +31,12 @@ public final class SavedBatches {
   private static final int NULL = 0;
   private static final int PRESENT = 1;
   private static final int DECIMAL = 2;
+
+  /** A text that spells a number or boolean of JSON. */
+  private static final int LITERAL = 3;
+
+  /** A last member that a record of JSON does not state. */
+  private static final int LEFT_OUT = 4;
 
   /** A type is saved as its place here. */
   private static final List<ValueType> TYPES = List.of(ValueType.values());
@@ -60,7 +66,13 @@ public final class SavedBatches {
     for (int record = 0; record < batch.count(); record++) {
       out.writeVarint(batch.position(record) - (record == 0 ? 0 : batch.position(record - 1)));
       for (int column = 0; column < columns; column++) {
-        encode(batch.column(column), record, batch.bytes(), out);
+        if (column == columns - 1
+            && batch.column(column).missing[record]
+            && !batch.isNull(record, column)) {
+          out.write(LEFT_OUT);
+        } else {
+          encode(batch.column(column), record, batch.bytes(), out);
+        }
       }
     }
   }
@@ -75,7 +87,7 @@ public final class SavedBatches {
       out.writeWithLength(digits, 0, digits.length);
       return;
     }
-    out.write(PRESENT);
+    out.write((column.type == ValueType.TEXT && column.literal[at]) ? LITERAL : PRESENT);
     if (column.type == ValueType.TEXT) {
       out.writeWithLength(text, column.starts[at], column.ends[at] - column.starts[at]);
     } else if (column.type == ValueType.REAL) {
@@ -130,7 +142,13 @@ public final class SavedBatches {
         int tab = open.allocate(1);
         open.bytes()[tab] = '\t';
       }
-      decode(open, column, open.column(column), open.count(), in);
+      Column values = open.column(column);
+      int mark = decode(open, column, values, open.count(), in);
+      if (!parquet && values.missing[open.count()] && values.starts.length > 0) {
+        // RecordBatch.isNull tells the two apart by this.
+        values.starts[open.count()] = mark == LEFT_OUT ? open.usedBytes() : start;
+        values.ends[open.count()] = values.starts[open.count()];
+      }
     }
     if (parquet) {
       open.addRow(position);
@@ -139,19 +157,21 @@ public final class SavedBatches {
     }
   }
 
-  private void decode(RecordBatch open, int index, Column column, int at, ByteSource in)
+  /** Returns the value's mark. */
+  private int decode(RecordBatch open, int index, Column column, int at, ByteSource in)
       throws IOException {
     int mark = in.readByte();
     column.reserve(at);
-    column.missing[at] = mark == NULL;
-    if (mark == NULL) {
-      return;
+    column.missing[at] = mark == NULL || mark == LEFT_OUT;
+    if (column.missing[at]) {
+      return mark;
     } else if (mark == DECIMAL) {
       int length = Varints.readLength(in);
       column.setDecimal(
           at, new BigDecimal(new String(in.array(), in.take(length), length, US_ASCII)));
     } else if (column.type == ValueType.TEXT) {
       int length = Varints.readLength(in);
+      column.literal[at] = mark == LITERAL;
       column.starts[at] = open.allocate(length);
       column.ends[at] = column.starts[at] + length;
       in.readFully(open.bytes(), column.starts[at], length);
@@ -167,6 +187,7 @@ public final class SavedBatches {
     } else {
       column.integers[at] = Varints.unzigzag(Varints.read(in));
     }
+    return mark;
   }
 
   private static ValueType readType(ByteSource in) throws IOException {
