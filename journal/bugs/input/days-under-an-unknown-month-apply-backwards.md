@@ -11,3 +11,5 @@ Date: 2027-01-09. Status: fixed.
 **Test.** The case of this name, and rows of `AskedForTest.changesWhoseOrderIsNotClearAreRefused`. Only the case was seen to fail without the fix.
 
 **Cost.** Such paths need a `--changes` for each batch.
+
+The same check found that the first fix missed `2027/Jan/day=31`, `mon=01/day=31` and `links-270104.txt`, and refused `region=us-east-1/day=4`. `AskedForTest` has those too.

@@ -198,6 +198,7 @@ class AskedForTest {
         "year=2027/week=53/dt=2027-01-01/a year=2027/week=1/dt=2027-01-04/a changes",
         "month=12/2026-12-31/a month=01/2027-01-04/a changes",
         "2026/month=12/a 2027/month=01/a changes",
+        "year=2027/month=1/region=us-east-1/day=4/a year=2027/month=1/region=eu-west-1/day=5/a changes",
         "day=3/seen=2026-11-20/a day=4/seen=2026-03-01/a changes",
         "year=2027/month=1/pt=20270104/a year=2027/month=1/pt=20270105/a changes",
         "pt=20270104/hour=23/a pt=20270105/hour=1/a changes",
@@ -286,6 +287,9 @@ class AskedForTest {
         "2027-Jan-04.txt 2027-Jan-05.txt changes",
         "links-2027-W01-part0 links-2027-W02-part0 changes",
         "year=2027/doy=004/a year=2027/doy=005/a changes",
+        "2027/Jan/day=31/a 2027/Feb/day=01/a changes",
+        "mon=01/day=31/a mon=02/day=01/a changes",
+        "links-270104.txt links-270105.txt changes",
         "day=1/a late changes"
       })
   void changesWhoseOrderIsNotClearAreRefused(String one, String other, String path) {

@@ -112,6 +112,7 @@ final class TimesInNames {
   private static final Pattern MAY_BE_DATE =
       Pattern.compile(
           DATED.pattern()
+              + "|(?<![0-9a-z])[23][0-9](?:0[1-9]|1[0-2])(?:0[1-9]|[12][0-9]|3[01])(?![0-9a-z])"
               + "|(?<![a-z])(?:day|night)[-_]?[0-9]{1,3}(?![0-9])|(?<![0-9])(?:19|20)[0-9]{2}"
               + "(?:[-_./]?"
               + MONTH_NAME
@@ -125,6 +126,12 @@ final class TimesInNames {
   /** As pandas and Airflow write it too. */
   private static final Pattern WHOLE_DATE =
       Pattern.compile("(?:[a-z_]+__)?" + DATED.pattern() + "(?:\\.0+)?(?:Z|\\+00:?00)?");
+
+  private static final Pattern MAY_BE_MONTH =
+      Pattern.compile("(?i)(?:m|mm|mo|mon|mth)=.*|jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec");
+
+  /** As in {@code region=us-east-1}. */
+  private static final Pattern NUMBERED_WORD = Pattern.compile("(?i).*=[a-z][-a-z]{4,}[0-9][a-z]?");
 
   private TimesInNames() {}
 
@@ -150,8 +157,8 @@ final class TimesInNames {
   }
 
   /**
-   * The numbered names from a year down to a bare {@code day=7} that are no part of the file's
-   * time.
+   * The names above a bare {@code day=7} that may tell its month or week, but are no part of the
+   * file's time.
    */
   static List<String> unreadAboveDay(String file, int shared) {
     List<String> names = namesIn(BARE_YEAR.matcher(file).replaceAll("year=$0"));
@@ -160,7 +167,12 @@ final class TimesInNames {
     for (String name : names.subList(tableIn(names, shared), names.size())) {
       belowYear |= MAY_BE_TIME.matcher(name).find();
       if (timeIn(name).isEmpty()) {
-        if (belowYear && NUMBER.matcher(name).find() && !PART_WORD.matcher(name).find()) {
+        boolean mayCount =
+            name.matches("(?i)" + MONTH_NAME)
+                || (NUMBER.matcher(name).find()
+                    && !PART_WORD.matcher(name).find()
+                    && !NUMBERED_WORD.matcher(name).matches());
+        if ((belowYear && mayCount) || MAY_BE_MONTH.matcher(name).matches()) {
           unread.add(name);
         }
       } else if (unitOf(name) == DAY) {
