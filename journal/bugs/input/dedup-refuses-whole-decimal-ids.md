@@ -11,3 +11,5 @@ Date: 2027-01-09. Status: fixed.
 **Test.** The case `dedup-refuses-whole-decimal-ids`.
 
 **Cost.** None.
+
+**What failed.** At first `kmeans --columns x,y,z` took a double `x` for the id. Beside a column for each dimension, such an id must now be named `id`. The case checks that too.

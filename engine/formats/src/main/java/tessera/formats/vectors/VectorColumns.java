@@ -106,7 +106,8 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
     if (shape.isEmpty()
         || columns.stream().distinct().count() < columns.size()
         || (wide ? !areDimensions(schema, requested, elements, hasId) : elements.size() > 1)
-        || (hasId && !mayBeId(schema, columns.getFirst(), firstRecord, !requested.isEmpty()))) {
+        || (hasId
+            && !mayBeId(schema, columns.getFirst(), firstRecord, !requested.isEmpty() && !wide))) {
       throw new BadInputException(
           ("%s has %s; give --columns ID,VECTOR, where ID is an integer or a string and VECTOR a list of numbers or"
                   + " the columns FIRST..LAST, or --columns VECTOR%s")
@@ -254,13 +255,13 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   }
 
   private static boolean mayBeId(
-      Schema schema, int column, List<String> firstRecord, boolean isRequested) {
+      Schema schema, int column, List<String> firstRecord, boolean isChosenBesideList) {
     ValueType type = schema.typeOf(column);
     return schema.isTyped()
         ? type.isInteger()
             || type == ValueType.TEXT
             || (type == ValueType.REAL
-                && (isRequested
+                && (isChosenBesideList
                     || isNamedId(schema, column)
                     || schema.format() == Schema.Format.JSON))
         : column < firstRecord.size()
