@@ -10,8 +10,9 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
 - `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
-- On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data.
+- On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data. Decommissioning every worker loses what has no store, if the queue has no room for any successor.
 - The dashboard was once seen to say that a starting worker has no part in its job.
+- `graph load` of a job's own TSV misses an id such as `"#1"`. A `drain` that times out says that the cluster did not answer.
 
 ## Other leads
 
@@ -22,11 +23,9 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
-- With an untrained package on an overloaded machine, `job-that-fits-fails-for-a-neighbours-garbage` timed out. It then held once with a trained one. The cause was not found.
 - A restore whose leader lacks a mount waits for up to 150 s, whatever its `--timeout`; `ServingStateTest.restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn` demands that. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
-- A package without start-up caches failed an import of URLs at `--memory 300m`, and stalled a job with a fault at 160m. With the caches, executors peak at 320 MiB, against 294 in 05501d78. The cause is unknown.
+- **Seen once each, on a busy machine:** a job was refused although only one of four workers could not look up its NameNode; six further runs held. With heaps of 98 MB, a load with 7M hosts and `--internal-weight` ran out of memory.
 - `ApiException`, `PlanCommand`, `Admitting` and `TextFormat` still match the text of errors. None of them decides a job's fate.
-- A job that kept 1,400 MiB failed once on a worker of 2 GiB, beside two that kept 100 MiB each. What a job keeps may be overstated.
 
 ## Progress
 

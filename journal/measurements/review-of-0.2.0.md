@@ -39,7 +39,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 29 | A list in another spelling removes nothing | Fixed: [entry](../bugs/input/removed-is-not-normalized-on-a-kept-graph.md), `KeptGraphsTest`. That seeds and removed pages are not redirected is documented and unchanged; by reading, notes count those that match nothing. A graph of 0.2.0 must be imported again |
 | 30 | Features of lake tables never ran | Not reproduced: tables from deltalake 1.5.0, written with mapping by id and by name, and after a merge, a compaction and a restore, were read rightly. No real writer was at hand for V2 checkpoints, or Iceberg's name mappings, defaults and equality deletes. Real WAT was not run |
 | 31 | Bytes changed in memory in a load of 40B links | Not reproduced at 500M links, where runs on two and three workers gave the same bytes. The full size cannot run here. By reading, [the suspect copies are gone, and blocks have checksums](../bugs/input/small-blocks-are-read-with-zeroed-words.md) |
-| 32 | `lost_seconds` is too low | Fixed: [entry](../bugs/job-fate/lost-seconds-leave-out-outages-and-repeated-loading.md), `CostOfFaultsTest`, `StoredLoadTest`. No time for `removed_by_where` of skipped files |
+| 32 | `lost_seconds` is too low | Fixed: [entry](../bugs/job-fate/lost-seconds-leave-out-outages-and-repeated-loading.md), `CostOfFaultsTest`, `StoredLoadTest`. `removed_by_where` leaves out skipped files, as the manual says |
 | 33 | Misleading refusals | Fixed: `RetriesTest.optionsOfTheJobsOwnNameNoResult`. A run showed the wrong advice still for seeds in Parquet; it is changed, with no test |
 | 34 | `revoke` misses copied credentials of another name | Fixed: [entry](../bugs/credentials/revoke-misses-copied-credentials-of-another-name.md), `CredentialsTest`. It exits with 1 and lists them |
 | 35 | A revoked node keeps the token and ZooKeeper's password | Fixed: [entry](../bugs/credentials/revoked-node-keeps-the-dashboards-token.md), `CredentialsIT`, `LeadershipTest`. The authority, which nodes do not hold, still cannot be replaced |
