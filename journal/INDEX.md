@@ -197,6 +197,7 @@ This page is written by journal/make-index.
 - [`DELETE` of a version dropped a later backfill](bugs/clients/delete-of-a-version-drops-a-later-backfill.md)
 - [A drop returned without dropping](bugs/clients/drop-returns-without-dropping.md)
 - [A batch job with `LATEST` mixed two versions](bugs/clients/fault-gives-batch-job-another-version.md)
+- [A filtered frame of ids was refused](bugs/clients/filtered-frame-of-ids-is-refused.md)
 - [A flood of bodies held up other HTTP clients](bugs/clients/flood-of-bodies-holds-up-other-http-clients.md)
 - [A frame could not be staged at a URI with an escape](bugs/clients/frame-cannot-be-staged-at-uri-with-escape.md)
 - [Ids, sets and series of frames were matched by position](bugs/clients/frames-are-matched-by-position.md)
@@ -290,6 +291,7 @@ This page is written by journal/make-index.
 - [With a standby's disk hung, restarting the leader stopped the cluster](bugs/controller-disks/hung-standby-blocks-election-after-leader-restart.md)
 - [After a failover, adding a worker to end a drain stops all saving](bugs/controller-disks/inherited-waiting-drain-stops-saving.md)
 - [A jar that fitted only the leader's disk stopped the cluster](bugs/controller-disks/jar-that-fits-only-the-leader-stops-the-cluster.md)
+- [A controller that was killed as it started took its disk for a copy](bugs/controller-disks/killed-start-makes-a-sound-disk-look-copied.md)
 - [Kubernetes could evict a second controller before the first voted](bugs/controller-disks/kubernetes-budget-evicts-second-controller.md)
 - [On Kubernetes, every start of a controller counted as a new disk](bugs/controller-disks/kubernetes-fs-group-makes-a-new-disk.md)
 - [Jobs with large jars were refused while a controller was down](bugs/controller-disks/large-jars-fill-metadata-while-a-controller-is-down.md)
@@ -348,6 +350,7 @@ This page is written by journal/make-index.
 - [A drain gave up a version that had two good copies](bugs/copies/drain-gives-up-a-version-with-two-good-copies.md)
 - [A drain took a published table from three copies to one](bugs/copies/drain-takes-table-down-to-one-copy.md)
 - [A drain waited for a version that workers and store had both lost](bugs/copies/drain-waits-for-a-version-that-the-store-lost.md)
+- [A lost and dropped graph held up every drain](bugs/copies/dropped-lost-graph-blocks-every-drain.md)
 - [An emptied store never got a table of 0.2.0 again](bugs/copies/emptied-store-never-gets-an-upgraded-table-again.md)
 - [A failed job could not be backed up after its controllers had lost its jar](bugs/copies/failed-job-cannot-be-backed-up-after-disk-loss.md)
 - [A failing holder made the other workers look cut off](bugs/copies/failing-holder-makes-others-look-cut-off.md)
@@ -391,6 +394,7 @@ This page is written by journal/make-index.
 - [An update on top of a file under repair was lost with two disks](bugs/copies/update-on-a-file-under-repair-is-lost-with-two-disks.md)
 - [Updates were acknowledged on top of a file that had just been deleted](bugs/copies/update-on-top-of-just-deleted-file-is-lost.md)
 - [Workers with notice left at once with the only copies](bugs/copies/workers-with-notice-leave-at-once-with-the-only-copies.md)
+- [Decommissioning the workers' machine under YARN lost a table](bugs/copies/yarn-decommissioning-loses-a-table.md)
 - [`yarn down` deleted a kept graph without `--discard`](bugs/copies/yarn-down-deletes-a-kept-graph.md)
 
 ## Bugs: [Credentials](bugs/credentials/README.md)
@@ -486,8 +490,10 @@ This page is written by journal/make-index.
 - [Changes without the column of --where were dropped](bugs/input/changes-without-the-column-of-where-are-dropped.md)
 - [A column named page swapped ids and values](bugs/input/column-named-page-swaps-ids-and-values.md)
 - [A comma in a later field hid the tabs](bugs/input/comma-in-a-later-field-hides-the-tabs.md)
+- [Commas in sources became the separator](bugs/input/commas-in-sources-become-the-separator.md)
 - [Commas in the first URL became the separator](bugs/input/commas-in-the-first-url-become-the-separator.md)
 - [A comment after a seed made it a set](bugs/input/comment-after-a-seed-makes-it-a-set.md)
+- [A comment stops a job's second input, and the advice does not help](bugs/input/comment-stops-a-jobs-side-input.md)
 - [A comparison of two columns dropped changes that lacked one](bugs/input/comparison-of-two-columns-drops-changes.md)
 - [What is not text was read as text if it was compressed](bugs/input/compressed-utf16-is-read-as-garbage.md)
 - [A condition on a new field of the links dropped the pages of older files](bugs/input/condition-on-links-drops-pages-of-older-files.md)
@@ -495,11 +501,16 @@ This page is written by journal/make-index.
 - [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
 - [Days of changes added up if their names did not end in the date](bugs/input/dated-changes-add-up.md)
 - [Days that pandas partitions added up](bugs/input/days-that-pandas-partitions-add-up.md)
+- [Days under an unknown month applied backwards](bugs/input/days-under-an-unknown-month-apply-backwards.md)
 - [Days under other names added up](bugs/input/days-under-other-column-names-add-up.md)
+- [Days with a suffix or a month's name added up](bugs/input/days-with-a-suffix-or-a-months-name-add-up.md)
 - [A decimal partition became a double](bugs/input/decimal-partition-becomes-a-double.md)
 - [dedup counted case and punctuation in some scripts](bugs/input/dedup-counts-case-and-punctuation-in-some-scripts.md)
+- [dedup grouped records of JSON that had no text](bugs/input/dedup-groups-records-without-a-text.md)
 - [dedup grouped texts that were cut short or missing](bugs/input/dedup-groups-texts-that-were-cut-or-missing.md)
+- [dedup joined different emoji](bugs/input/dedup-joins-different-emoji.md)
 - [dedup made unsigned ids negative](bugs/input/dedup-makes-unsigned-ids-negative.md)
+- [dedup and kmeans refused whole decimals as ids](bugs/input/dedup-refuses-whole-decimal-ids.md)
 - [A long `CASE` overflowed the stack](bugs/input/deep-where-overflows-the-stack.md)
 - [A commit during the listing was called damage](bugs/input/delta-commit-during-listing-is-called-damage.md)
 - [A directory's name replaced a file's own column](bugs/input/directory-above-the-input-replaces-its-column.md)
@@ -519,6 +530,7 @@ This page is written by journal/make-index.
 - [`graph load` refused Common Crawl's names](bugs/input/graph-load-refuses-listed-names.md)
 - [A graph of hosts took changes of pages](bugs/input/graph-of-hosts-takes-pages.md)
 - [Files named `*.tsv.gzip` were split at spaces](bugs/input/gzip-suffix-is-not-understood.md)
+- [Lines that start with # vanished from CSV and sets of seeds](bugs/input/hash-ids-vanish-from-csv-and-sets-of-seeds.md)
 - [A hidden file made a list of vertices pass for edges](bugs/input/hidden-file-spoils-common-crawl-layout.md)
 - [The JSON number `1e9999999999` ended a job with a stack trace](bugs/input/huge-json-exponent-ends-the-job.md)
 - [Iceberg's position deletes were ignored under a path beyond ASCII](bugs/input/iceberg-deletes-are-ignored-under-a-path-beyond-ascii.md)
@@ -532,11 +544,13 @@ This page is written by journal/make-index.
 - [A field of the links that first showed after line 100 failed `--columns` and `--skip-if`](bugs/input/json-link-member-after-line-100-is-bad.md)
 - [`URL` replaced `url` in a line of JSON](bugs/input/json-member-in-other-case-replaces-the-column.md)
 - [Files with their columns in another order had their dimensions mixed up](bugs/input/kmeans-mixes-up-dimensions-of-files-with-reordered-columns.md)
+- [kmeans read pandas' header as a vector](bugs/input/kmeans-reads-header-of-pandas-as-a-vector.md)
 - [`--latest-by` compared times with `+0100` as text](bugs/input/latest-by-ignores-offset-without-colon.md)
 - [`--latest-by` refused hexadecimal codes and British times](bugs/input/latest-by-refuses-codes-and-british-times.md)
 - [Times that sort rightly were refused](bugs/input/latest-by-refuses-times-that-sort-rightly.md)
 - [`--latest-by` took quadratic time](bugs/input/latest-by-takes-quadratic-time.md)
 - [Different binary values compared as equal](bugs/input/latest-by-ties-different-binary-versions.md)
+- [A list of numeric names was read as edges](bugs/input/list-of-numeric-names-is-read-as-edges.md)
 - [The event `loaded` counted no bad records if ids were numbers](bugs/input/loaded-event-counts-no-bad-records.md)
 - [A lone column named invalid was taken for ids](bugs/input/lone-column-named-weight-or-invalid-is-taken-for-ids.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](bugs/input/long-file-name-fails-on-crc.md)
@@ -552,6 +566,7 @@ This page is written by journal/make-index.
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
 - [One odd id stopped a removal](bugs/input/one-odd-id-stops-a-removal.md)
 - [An ORC page without links failed the job](bugs/input/orc-page-without-links-fails-the-job.md)
+- [Spark's times in ORC were off by its JVM's zone](bugs/input/orc-times-of-spark-are-off-by-its-zone.md)
 - [Another column of dates split a day of changes](bugs/input/other-date-column-splits-a-day-of-changes.md)
 - [An outage of the job's store failed a restore that had copied everything](bugs/input/outage-of-input-store-fails-restore.md)
 - [An outer directory made an older day win](bugs/input/outer-directory-makes-an-older-day-win.md)
@@ -562,9 +577,14 @@ This page is written by journal/make-index.
 - [Sound Parquet with the codec LZ4 was refused as damaged](bugs/input/parquet-lz4-large-page-is-called-damaged.md)
 - [Ids that pandas saved as a range were lost](bugs/input/parquet-of-pandas-loses-ids-that-are-a-range.md)
 - [Parquet with bare LZ4 blocks was called damaged](bugs/input/parquet-plain-lz4-is-called-damaged.md)
+- [A partition named true failed a condition](bugs/input/partition-named-true-fails-a-condition.md)
 - [The parts of one day of changes replaced each other](bugs/input/parts-of-one-day-replace-each-other.md)
 - [After an emoji, `**` was a product](bugs/input/power-after-an-emoji-is-a-product.md)
+- [Quoted fields of TSV lost links](bugs/input/quoted-fields-of-tsv-lose-links.md)
+- [Quoted ids in lists missed their pages](bugs/input/quoted-ids-in-lists-miss-their-pages.md)
+- [Quotes stayed in the ids of rows, and of Spark's TSV](bugs/input/quotes-stay-in-rows-and-in-tsv-of-spark.md)
 - [Lines with more fields than the header were read in the wrong columns](bugs/input/record-wider-than-header-shifts-columns.md)
+- [Records whose ids start with # vanished](bugs/input/records-with-hash-ids-vanish-without-a-note.md)
 - [A recovery needed a file of metadata that later commits delete](bugs/input/recovery-needs-iceberg-metadata-that-commits-delete.md)
 - [Redirects under `new_url,old_url` were applied backwards](bugs/input/redirects-from-new-to-old.md)
 - [The header of the redirects was read as a redirect](bugs/input/redirects-header-is-read-as-data.md)
@@ -582,10 +602,13 @@ This page is written by journal/make-index.
 - [A load gave one saved graph's names another's links](bugs/input/saved-graph-replaced-during-load-mixes-graphs.md)
 - [A recovery mixed a saved graph with its replacement](bugs/input/saved-graph-replaced-under-a-job.md)
 - [Seeds under `set=a/` and `set=b/` were ranked as one set](bugs/input/seeds-of-several-sets-are-ranked-as-one.md)
+- [A serving job read its saved JSON otherwise than the file](bugs/input/serving-job-reads-saved-json-otherwise.md)
 - [Sets of seeds without weights were refused](bugs/input/sets-of-seeds-without-weights-are-refused.md)
+- [A shorter header file overrode a file's own](bugs/input/shorter-header-file-overrides-a-files-own.md)
 - [Small temporary blocks came back with zeroed words](bugs/input/small-blocks-are-read-with-zeroed-words.md)
 - [A space ended a field in a file with tabs](bugs/input/space-cuts-a-field-between-tabs.md)
 - [A space in a time hid the separator](bugs/input/space-in-a-timestamp-hides-the-separator.md)
+- [A staging directory gave a frame columns](bugs/input/staging-directory-gives-a-frame-columns.md)
 - [A store's failure at submission was reported as bad input](bugs/input/store-outage-at-submit-is-bad-input.md)
 - [A table that had moved to Iceberg was read by its old Delta log](bugs/input/table-moved-to-iceberg-is-read-as-old-delta.md)
 - [A test of a null list kept the record](bugs/input/test-of-a-null-list-keeps-the-record.md)
@@ -593,6 +616,7 @@ This page is written by journal/make-index.
 - [TSV output was not read back as it was written](bugs/input/tsv-output-loses-lines-when-read-back.md)
 - [An unfinished directory of vertices and edges was read](bugs/input/uncommitted-vertices-and-edges-are-read.md)
 - [The remains of an unfinished `hdfs dfs -put` were read](bugs/input/unfinished-hadoop-copy-is-read.md)
+- [An unusable base left links of WAT relative](bugs/input/unusable-base-of-wat-leaves-links-relative.md)
 - [`S3://bucket/x` named a local directory](bugs/input/upper-case-scheme-names-a-directory.md)
 - [UTF-16 that began beyond Latin-1 was read as garbage](bugs/input/utf16-beyond-latin1-is-read-as-garbage.md)
 - [A list of vertices was misread](bugs/input/vertex-list-is-misread.md)
@@ -642,6 +666,7 @@ This page is written by journal/make-index.
 - [Workers that kept restarting or pausing starved a job](bugs/job-fate/two-flapping-workers-starve-job.md)
 - [Rows of two plans of one load were mixed](bugs/job-fate/two-plans-of-one-load-mix.md)
 - [A warm-up read rows that the load had deleted](bugs/job-fate/warm-up-on-dropped-rows-fails-job.md)
+- [A brief leader hid an outage of the whole cluster](bugs/job-fate/whole-outage-before-a-brief-leader-is-not-lost.md)
 
 ## Bugs: [Memory](bugs/memory/README.md)
 
@@ -709,6 +734,7 @@ This page is written by journal/make-index.
 - [A restore failed while the workers lacked the backup's mount](bugs/mounts/brief-loss-of-mount-fails-restore.md)
 - [`cancel` accepts a failed commit while no machine has its mount](bugs/mounts/cancel-gives-up-a-commit-that-nobody-has-mounted.md)
 - [An ended job's checkpoints stayed if the leader and one worker lacked the mount](bugs/mounts/cancel-leaves-checkpoints-if-worker-lacks-mount.md)
+- [A cancel while nobody had the mount left the checkpoints](bugs/mounts/cancel-without-any-mount-leaves-checkpoints.md)
 - [A leader without the mount made the job's checkpoint directory on its own disk](bugs/mounts/checkpoint-directory-under-empty-mount-point.md)
 - [An emptied S3 prefix passed for a missing mount](bugs/mounts/emptied-s3-prefix-passes-for-missing-mount.md)
 - [An executor that had lost its mount took the checkpoint for lost](bugs/mounts/executor-without-mount-takes-checkpoint-for-lost.md)
@@ -728,6 +754,7 @@ This page is written by journal/make-index.
 - [A leader without the output's mount cancelled a commit that could be finished](bugs/mounts/missing-mount-lets-cancel-give-up-a-commit.md)
 - [A mistyped glob passed for a missing mount](bugs/mounts/mistyped-glob-passes-for-missing-mount.md)
 - [Asking workers about a mount took a large cluster over its bound on connections](bugs/mounts/mount-poll-opens-too-many-connections.md)
+- [A mount that went just after the driver's check failed a job](bugs/mounts/mount-that-goes-after-the-check-fails-a-job.md)
 - [A leader that lacked a mount within an input left those files out](bugs/mounts/mount-within-input-is-left-out.md)
 - [A pause of the other workers let a restore pass under a mount point](bugs/mounts/paused-workers-let-restore-pass-under-mount-point.md)
 - [A restore succeeded with its only copy under an empty mount point](bugs/mounts/restore-leaves-only-copy-under-mount-point.md)
@@ -758,6 +785,7 @@ This page is written by journal/make-index.
 - [A new time on one of very many input files stranded a serving job](bugs/old-builds/touched-file-among-many-strands-serving-job.md)
 - [A new time on an input file stranded a serving job's updates](bugs/old-builds/touched-input-strands-serving-job.md)
 - [After an upgrade, a forgotten job's commit is left half done](bugs/old-builds/upgrade-drops-forgotten-commit.md)
+- [An upgrade failed a serving job for its own options](bugs/old-builds/upgrade-fails-a-job-for-its-own-options.md)
 - [An upgrade reversed a serving job's graph](bugs/old-builds/upgrade-reverses-a-serving-jobs-graph.md)
 - [New rules for paths stranded the serving jobs of an earlier release](bugs/old-builds/upgrade-strands-serving-job-on-path.md)
 - [Stricter readers stranded the serving jobs of an earlier release](bugs/old-builds/upgrade-strands-serving-job-on-stricter-input.md)
@@ -772,6 +800,7 @@ This page is written by journal/make-index.
 - [A job could not be cancelled while its output store hung](bugs/output/cancel-hangs-on-hung-output-store.md)
 - [A resumed commit replaced copied parts that had no marker](bugs/output/cancelled-claim-lets-resume-replace-parts-without-a-marker.md)
 - [A resumed commit replaced a later output once an earlier claim had been cancelled](bugs/output/cancelled-earlier-claim-lets-resume-replace-a-later-output.md)
+- [Columns that differed in case stopped the export](bugs/output/columns-that-differ-in-case-stop-the-export.md)
 - [A commit was finished over old parts that had been copied back](bugs/output/commit-mixes-parts-copied-back-without-marker.md)
 - [dedup failed at its end on an id that the output cannot hold](bugs/output/dedup-fails-at-its-end-on-an-id-that-the-output-cannot-hold.md)
 - [An export lost the names of columns](bugs/output/export-loses-column-names.md)
@@ -779,6 +808,7 @@ This page is written by journal/make-index.
 - [A commit that stopped half way left neither output](bugs/output/failed-commit-destroys-old-output.md)
 - [After a failed commit on S3, the repeated command was refused](bugs/output/failed-commit-on-s3-refuses-the-repeated-command.md)
 - [A failed commit replaced a later output](bugs/output/failed-commit-replaces-a-later-output.md)
+- [A job whose commit met a later file could be neither cancelled nor run again](bugs/output/file-in-a-commits-way-refuses-cancel-and-rerun.md)
 - [`generate --part` deleted other programs' files](bugs/output/generate-part-deletes-spark-file.md)
 - [A glob was refused because of the job's own output](bugs/output/glob-is-refused-for-the-jobs-own-output.md)
 - [A glob left out an unfinished output, or was refused for the job's own](bugs/output/glob-leaves-out-uncommitted-named-output.md)
@@ -794,7 +824,9 @@ This page is written by journal/make-index.
 - [`./tessera package DIR` deleted what any `lib/files.txt` listed](bugs/output/package-deletes-listed-files.md)
 - [Parquet output held strings that are not UTF-8](bugs/output/parquet-output-with-invalid-utf8.md)
 - [Some commits knew their moved parts only by name and length](bugs/output/parts-known-only-by-name-and-length.md)
+- [A recovered pass mixed two versions of a table](bugs/output/recovered-pass-mixes-two-versions-of-a-table.md)
 - [A restored job replaced a later output](bugs/output/restored-job-replaces-a-later-output.md)
+- [A resumed commit took a length for an identity](bugs/output/resume-replaces-a-part-of-an-earlier-outputs-length.md)
 - [`resume` replaced a later job's output](bugs/output/resume-replaces-later-jobs-output.md)
 - [An id of a saved graph failed the job at its output](bugs/output/saved-id-fails-the-job-at-its-output.md)
 - [An outage of 20 s failed a commit](bugs/output/short-outage-fails-a-commit.md)
@@ -806,6 +838,7 @@ This page is written by journal/make-index.
 
 - [A store that could not be read passed for a damaged one](bugs/stores/absent-datanodes-pass-for-a-damaged-store.md)
 - [A backup that was paused in its commit destroyed a later backup](bugs/stores/backup-paused-in-its-commit-destroys-a-later-backup.md)
+- [A backup's manifest could have one copy on HDFS](bugs/stores/backups-manifest-has-too-few-copies.md)
 - [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
 - [A damaged copy in the store stayed "current"](bugs/stores/damaged-copy-in-the-store-stays-current.md)
 - [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)
@@ -846,8 +879,10 @@ This page is written by journal/make-index.
 - [A serving job failed although its store had everything](bugs/stores/serving-job-fails-though-its-store-is-current.md)
 - [A silent store held up a backup to another place](bugs/stores/silent-store-holds-up-a-backup-to-another-place.md)
 - [The store dropped a column before it had the next](bugs/stores/store-drops-a-column-before-it-has-the-next.md)
+- [A column in the store was lost with its graph, which was not](bugs/stores/stored-column-is-lost-with-its-unstored-graph.md)
 - [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
+- [An upgrade can bind a job's store to a bare mount point](bugs/stores/upgrade-binds-the-store-to-a-bare-mount-point.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](bugs/stores/verify-exits-with-1-for-mistyped-bucket.md)
 - [One failed request to WebHDFS cost a recovery](bugs/stores/webhdfs-check-bypasses-failover.md)
 - [`webhdfs://` failed for want of a class](bugs/stores/webhdfs-lacks-a-class.md)

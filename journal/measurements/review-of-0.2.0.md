@@ -3,7 +3,7 @@
 Date: 2027-01-09. Status: standing.
 
 An independent review listed every bug, lead, caveat and weakened test in the records of 356f5e24. The numbers are the review's.
-49 are fixed, 17 are fixed in part, 26 are open, 6 did not show, and 20 were judged to be no bug. There was no time for 18.
+74 are fixed, many only in part, 26 are open, 12 did not show, and 21 were judged to be no bug. There was no time for 3.
 "By reading" means that nothing was run.
 
 | | Entry | Verdict |
@@ -58,7 +58,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 48 | PageRank does not end under a kill every T/10 | Open: see 121 |
 | 49 | A serving job on 132 machines saved nothing for 169 s | Did not show [on 132 simulated workers](stalls-in-the-simulator.md): 15 s at most. Not run on machines |
 | 50 | Recoveries take minutes on overloaded machines | Open: the scenario `nights_under_load` on three cores, which was not run again |
-| 51 | Two runs missed `progress` | Did not show [in the simulator](stalls-in-the-simulator.md), except on starved processors. Not run again on real processes |
+| 51 | Two runs missed `progress` | Showed [in the simulator](stalls-in-the-simulator.md) only from plain lack of processor time: with 1/200 of it, a round takes longer than the time between faults. So it has no test. Not run again on real processes |
 | 52 | A serving job saved nothing for 56 s | Did not show [in the simulator](stalls-in-the-simulator.md): 7 s at most. Not run again on real processes |
 | 53 | 35 s without a save after a cut | Fixed: [entry](../bugs/job-fate/cut-off-worker-stops-saving-for-35-seconds.md), `ServingAfterCutsTest` |
 | 54 | Publishing on three workers waits for a full disk | Open: `publishing-waits-for-a-left-out-full-disk`. It now fails after 150 s; [no fix keeps both promises](../bugs/copies/publishing-waits-for-a-left-out-full-disk.md) |
@@ -71,7 +71,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 61 | A job fails for another's memory | Not reproduced. On a worker of 2 GiB, jobs that kept 1,400 and 1,500 MiB each finished once beside two that kept 100 |
 | 62 | An untrained package fails in small budgets | Not reproduced. Such a package imported 10M links with URLs at `--memory 300m`. With heaps of 160m, PageRank recovered from a killed executor in each of three runs |
 | 63 | A leak is taken for absent workers | No bug, by reading: nothing can tell the two apart until the room is back. The job says what it waits for, and fails if it then runs out again |
-| 64 | `plan` does not count all memory | [Fixed](../bugs/memory/plan-leaves-out-memory.md) for `--changes` and `--vertices`, and it names what it cannot count: `ForecastTest`. No time for the memory of `--distinct`, or of hashed ids in very few partitions |
+| 64 | `plan` does not count all memory | [Fixed](../bugs/memory/plan-leaves-out-memory.md) for `--changes` and `--vertices`, and it names what it cannot count: `ForecastTest`. Open for `--distinct`: `ForecastTest.targetsThatDistinctHoldsAreCounted`. Numbering hashed ids in one to four partitions did not exhaust the planned heap |
 | 65 | Renumbering beyond the heap all but hangs | Fixed by [a join on disk](../bugs/memory/renumbering-beyond-the-heap-all-but-hangs.md): `StepFunctionTest` |
 | 66 | A job fails at its end for a large row or an unwritable id | Open: `InlinksTest.longSourcesDoNotFailThePublishingAtTheEnd` for a row over 4 MiB. No fix was built. Its size is known only after the load, and a bound on ids would refuse ordinary files, so every reader would have to stream rows in pieces. [Fixed](../bugs/output/saved-id-fails-the-job-at-its-output.md) for ids: `UnwritableIdsTest` |
 | 67 | A version lost with its store holds up a drain | Fixed: [entry](../bugs/copies/drain-waits-for-a-version-that-the-store-lost.md), `TableVersionsTest.drainDoesNotWaitForAVersionThatTheStoreHasLostToo` |
@@ -94,7 +94,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 84 | Space leaks in shared storage | Fixed for a cancel: [entry](../bugs/mounts/cancel-without-any-mount-leaves-checkpoints.md). Open for an interrupted restore: `KnownStorageBugsTest`. Results of abandoned plans still go only with their job |
 | 85 | The page on releases promised that commands only grow | Fixed, by reading: it now points to the upgrade steps, and says to upgrade the cluster before the Python package |
 | 86 | Two looser assertions in `JobProcessesTest` | Fixed: both are exact again, and pass |
-| 87 | Repeated deaths in a load read input again | Fixed once partitions are being built: [entry](../bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md), `ChurnTest.thirdDeathInALoadFindsCopiesAndSoDoAllLaterOnes` |
+| 87 | Repeated deaths in a load read input again | Fixed once partitions are being built: [entry](../bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md), `ChurnTest.thirdDeathInALoadFindsCopiesAndSoDoAllLaterOnes`. Open earlier in a load: `LoadFaultsTest.fourthDeathBeforePartitionsAreBuiltFindsCopies` |
 | 88 | `moves`, `LocalFilesTest` and `circle-of-loans-fails-a-lender` were weaker | Fixed: `LocalFilesTest` passes, and the other two are strict by reading |
 | 89 | k-means' cost was not asserted, and a slow Python request was no longer tested | Fixed: `ArithmeticTest.theCostOfEachRoundIsTheExactSumOfTheDistances`. The second hid [a bug](../bugs/clients/slow-python-request-never-gets-through.md) |
 | 90 | The test of decommissioning was deleted | Fixed: `YarnIT.workerIsGivenBackWhenItsMachineIsToBeDecommissioned` is back. Its command had lacked the ResourceManager's address. Its worker is idle |
@@ -102,7 +102,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 92 | A copy of its input stops a serving job of format 5 | Open: `EarlierInputTest.copyNeedsNoConfirmationInFormat5` |
 | 93 | Scenarios that only their author had checked | No bug in four, by reading. `moves_of_the_ledger` could skip faults, and now demands them, but has not run to its end since |
 | 94 | Seed 58116 crashed the check | Fixed in the check, by the record: the seed held on 356f5e24 |
-| 95 | No whole fault check since 05501d78 | Open: [the runs so far](../../verification/faults/results/25a9d41d.md) name what is left |
+| 95 | No whole fault check since 05501d78 | Open: every part but `many_workers` [has now run](../../verification/faults/results/83fa6cce.md), but not on one build |
 | 96 | Newer features met few kinds of fault | Fixed in part, by the record: the scenarios on bad hardware, and rollbacks in `RandomNightsTest`. No time for over five workers, or Python under faults |
 | 97 | Saved input, built graphs, mailboxes and frames lacked tests | Fixed: `WholeJobIT`, `saved-input-outgrows-memory-and-lies-in-s3`, `ServedBuiltGraphTest`, `MailPartitionTest`. Frames are staged only at a `file:` URI |
 | 98 | Deleted tests were reviewed by name | No bug, by reading `MovesTest` and about ten deleted tests; the rest again by name |

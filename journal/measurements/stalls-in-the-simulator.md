@@ -15,3 +15,7 @@ These runs imitate their faults, with five controllers and a client that updates
 
 The serving job's stalls did not show. PageRank stood still only on starved processors, as was supposed of the real runs; the last row's cause was not traced.
 The simulator has no cold JVMs, and its jobs do not compete for cores, so this clears only the protocols. Kept graphs and k-means were not in these runs.
+
+A second program, also not kept, ran PageRank in 24 partitions on six workers with a two-hundredth of the processor time. Without any fault it was in round 25 after 211 s, which is about 8 s a round.
+With a kill every 6 s, and the leader's a third as often, two seeds still recovered from round 3 when they were stopped at about 90 s. Their 26 recoveries took 1.3 to 8.7 s each. With a kill every 20 s, the job had saved round 11 by 134 s.
+So that stall is plain lack of processor time: recoveries end, but a round does not fit between two faults. These runs had no pauses or notices.

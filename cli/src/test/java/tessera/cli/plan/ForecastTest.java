@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,33 @@ class ForecastTest {
 
     assertThat(plan(job, "--table ranks").uncounted())
         .containsExactlyInAnyOrder("words", "replica", "broadcast", "derived");
+  }
+
+  /** It should ask for more: one worker holds all of a source's targets, at over 28 bytes each. */
+  @Test
+  @Tag("known-bug")
+  void targetsThatDistinctHoldsAreCounted() throws IOException {
+    writeStar(100_000);
+
+    Forecast forecast = plan(new PageRank(), "--input star --output ranks --distinct");
+
+    assertThat(forecast).isEqualTo(plan(new PageRank(), "--input star --output ranks"));
+  }
+
+  /** It should count 100,001. But of sorted edges it counts the sources, and guesses the rest. */
+  @Test
+  @Tag("known-bug")
+  void targetsOfSortedEdgesAreCounted() throws IOException {
+    writeStar(100_000);
+
+    Forecast forecast = plan(new PageRank(), "--input star --output ranks");
+
+    assertThat(forecast.counts().get("pages")).isLessThan(1000);
+  }
+
+  private void writeStar(int targets) throws IOException {
+    Files.write(
+        work.resolve("star"), IntStream.rangeClosed(1, targets).mapToObj(to -> "0 " + to).toList());
   }
 
   private void writeLinks(String file, int from, int to) throws IOException {

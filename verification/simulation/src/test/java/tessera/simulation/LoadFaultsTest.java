@@ -18,6 +18,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -158,6 +159,37 @@ class LoadFaultsTest {
         .findFirst()
         .ifPresent(Machine::kill);
     cluster.addWorker();
+  }
+
+  /** It should read nothing. But rows get a spare only once they are built into partitions. */
+  @Test
+  @Tag("known-bug")
+  void fourthDeathBeforePartitionsAreBuiltFindsCopies() {
+    List<Integer> parsedAtDeaths = new ArrayList<>();
+
+    SingleJobRun.Ending ending =
+        run("", WORKERS, 1, cluster -> killWheneverAllIsRead(cluster, 4, parsedAtDeaths));
+
+    assertThat(linksOf(ending)).isEqualTo(LINES);
+    assertThat(parsedAtDeaths).hasSize(4);
+    assertThat(parsed - parsedAtDeaths.getLast()).as("lines read again").isPositive();
+  }
+
+  /** Kills between two steps of the load, so that no reading is cut short. */
+  private void killWheneverAllIsRead(Cluster cluster, int deaths, List<Integer> parsedAtDeaths) {
+    List<Machine> alive = new ArrayList<>(cluster.workers());
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Machine to, ByteBuffer frame) {
+            if (parsedAtDeaths.size() < deaths
+                && LoadSteps.begins(cluster, from, to, frame)
+                && alive.stream().mapToInt(each -> parsedOn.getOrDefault(each, 0)).sum() >= LINES) {
+              parsedAtDeaths.add(parsed);
+              world.eventQueue().after(0, alive.removeLast()::kill);
+            }
+          }
+        });
   }
 
   @Test
