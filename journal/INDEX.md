@@ -516,6 +516,7 @@ This page is written by journal/make-index.
 - [A directory's name replaced a file's own column](bugs/input/directory-above-the-input-replaces-its-column.md)
 - [`link/../x` named another file than it does to the system](bugs/input/dot-dot-after-symlink-names-another-directory.md)
 - [An edit that kept size and time mixed two versions of a file](bugs/input/edit-that-keeps-size-and-time.md)
+- [In TSV, the empty field `""` of DuckDB, polars and Spark becomes a page](bugs/input/empty-string-of-tsv-becomes-a-page.md)
 - [Marks around text became part of an id](bugs/input/end-of-file-mark-joins-the-last-id.md)
 - [Escapes beyond ASCII stayed in the value of a directory](bugs/input/escaped-partition-value-beyond-ascii-is-misread.md)
 - [A file with a glob's own name hid all that the glob matched](bugs/input/file-named-like-the-glob-hides-matches.md)
@@ -562,6 +563,7 @@ This page is written by journal/make-index.
 - [A .npy file of no bytes was skipped](bugs/input/npy-cut-to-no-bytes-is-skipped.md)
 - [Null was true in formulas](bugs/input/null-is-true-in-formulas.md)
 - [A number was compared with a date as text](bugs/input/number-is-compared-with-a-date-as-text.md)
+- [Without `--header`, `kmeans` reads the header `1,2,3` as a vector](bugs/input/numbered-header-from-1-is-a-vector.md)
 - [The numbered parts of a day replaced each other](bugs/input/numbered-parts-of-a-day-replace-each-other.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
 - [One odd id stopped a removal](bugs/input/one-odd-id-stops-a-removal.md)
@@ -588,6 +590,7 @@ This page is written by journal/make-index.
 - [A recovery needed a file of metadata that later commits delete](bugs/input/recovery-needs-iceberg-metadata-that-commits-delete.md)
 - [Redirects under `new_url,old_url` were applied backwards](bugs/input/redirects-from-new-to-old.md)
 - [The header of the redirects was read as a redirect](bugs/input/redirects-header-is-read-as-data.md)
+- [`--redirects` under a header such as `New Address,Old Address` lead backwards](bugs/input/redirects-under-capitalized-names-lead-backwards.md)
 - [Redirects under `new_address,old_address` led backwards](bugs/input/redirects-under-longer-names-lead-backwards.md)
 - [Relative links of WAT missed their pages](bugs/input/relative-links-of-wat-miss-their-pages.md)
 - [Relative links with spaces missed their pages](bugs/input/relative-links-with-spaces-miss-their-pages.md)
@@ -817,6 +820,7 @@ This page is written by journal/make-index.
 - [A kept part no longer matched the kernel's other output](bugs/output/kept-part-misaligns-two-outputs.md)
 - [A commit replaced a user's file that had appeared meanwhile](bugs/output/later-file-is-replaced-by-a-commit.md)
 - [A file name that was too long was waited for as an outage](bugs/output/long-output-name-is-waited-for.md)
+- [A failed commit over an output of Spark or 0.2.0 cannot be resumed once its directory has been copied](bugs/output/moved-directory-stops-a-commit-over-sparks-output.md)
 - [The next job deleted a failed commit](bugs/output/next-job-deletes-a-failed-commit.md)
 - [A user's directory named `_staging-20270105` was deleted](bugs/output/output-deletes-users-staging-directory.md)
 - [`--overwrite` replaced an input that was named through another connector](bugs/output/overwrite-replaces-input-through-viewfs-fallback.md)
@@ -839,6 +843,7 @@ This page is written by journal/make-index.
 - [A store that could not be read passed for a damaged one](bugs/stores/absent-datanodes-pass-for-a-damaged-store.md)
 - [A backup that was paused in its commit destroyed a later backup](bugs/stores/backup-paused-in-its-commit-destroys-a-later-backup.md)
 - [A backup's manifest could have one copy on HDFS](bugs/stores/backups-manifest-has-too-few-copies.md)
+- [A column that is saved in one store is lost with the workers if its graph's other store has gone](bugs/stores/column-in-a-new-store-is-lost-with-the-old-one.md)
 - [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
 - [A damaged copy in the store stayed "current"](bugs/stores/damaged-copy-in-the-store-stays-current.md)
 - [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)

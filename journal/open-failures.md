@@ -12,13 +12,15 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
 - On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data. Decommissioning every worker loses what has no store, if the queue has no room for any successor.
 - The dashboard was once seen to say that a starting worker has no part in its job.
-- Spark's empty field `""` in TSV becomes an id. A file whose lines all start with `#` is not recognised as CSV.
+- A file whose lines all start with `#` is not recognised as CSV.
 - `graph load` of a job's own TSV misses an id such as `"#1"`. A `drain` that times out says that the cluster did not answer.
 
 ## Other leads
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - **Seen:** `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. The cause is not known.
+- **Seen:** in one run of `SavedStateIT.jobsAndGraphsOfEveryReleaseGoOn` on 04b054cc, two upgraded frontiers gave no URL for a minute. The next run held. The cause is not known; the test has a fixed port and folder, which another run on that machine may have used.
+- **Seen:** after a controller's files were put back with `cp -a`, its disk got a new id at every later start.
 - A serving job that a build before 05501d78 restored with another partitioner [fails after the upgrade](decisions/stored-formats.md#what-cannot-be-fixed).
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
