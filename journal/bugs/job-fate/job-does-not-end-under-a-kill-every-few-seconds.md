@@ -47,7 +47,7 @@ Rows that were read but not yet built into partitions still have no spare. In `L
 | These fixes, and survivors take up to 2.5 shares in place of 1.25 | Round 22 at 5 T, on the busiest host | 2 |
 | That, and a spare's holder is preferred as the next owner | Ended at 7.4 T, bit-identical | None by 5.4 T |
 
-Neither of the two further changes shortened the layout, and they were not kept. So the code as it stands was not timed. It should be compared on a quiet machine with a core for each worker.
+Neither of the two further changes shortened the layout, and they were not kept. On a quiet machine with a core for each worker, 04b054cc [got further than 0.2.0, but did not end within 4 T](../../measurements/cost-of-the-fixes-since-0.2.0.md#k-means-and-pagerank-under-faults).
 
 **What shows it.** The row `kill-T/10` of `bench/churn`. It depends on the machine, so CI does not run it.
 
