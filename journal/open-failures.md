@@ -19,7 +19,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - **Seen:** `outage-before-a-brief-leader-is-not-lost` once waited a minute in vain for its job or cluster to go on. The cause is not known.
-- **Seen:** in one run of `SavedStateIT.jobsAndGraphsOfEveryReleaseGoOn` on 04b054cc, two upgraded frontiers gave no URL for a minute. The next run held. The cause is not known; the test has a fixed port and folder, which another run on that machine may have used.
 - **Seen:** after a controller's files were put back with `cp -a`, its disk got a new id at every later start.
 - A serving job that a build before 05501d78 restored with another partitioner [fails after the upgrade](decisions/stored-formats.md#what-cannot-be-fixed).
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.

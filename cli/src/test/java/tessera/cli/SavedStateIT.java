@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,6 +33,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.client.ProtocolClient;
 import tessera.client.TableClient;
+import tessera.frontier.Endpoint;
+import tessera.frontier.grpc.FrontierPort;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.FreePorts;
 import tessera.protocol.JobState;
@@ -69,10 +72,12 @@ class SavedStateIT {
   /** Other checkouts on this machine may be running this test too. */
   @AutoClose private FileChannel lock;
 
+  /** The cluster of an interrupted run keeps the port, and would answer in place of this one. */
   @BeforeEach
-  void lockFiles() throws IOException {
+  void takeFilesAndPort() throws IOException {
     lock = FileChannel.open(Path.of(FILES + ".lock"), CREATE, WRITE);
     var _ = lock.lock();
+    FrontierPort.checkUsable(new Endpoint(FRONTIER_PORT, Optional.empty()));
   }
 
   @AfterEach
