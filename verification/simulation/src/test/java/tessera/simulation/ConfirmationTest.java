@@ -163,6 +163,28 @@ class ConfirmationTest extends CountingCluster {
         .isEqualTo(3);
   }
 
+  /** A worker beside the leader would take that directory for the store's. */
+  @Test
+  void upgradeMakesNoDirectoryForACopyUnderABareMountPoint() {
+    serveWithInput(ServingCluster::onGraph);
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    OldStore.setFormat(cluster, 9);
+    cluster.setDefaultStore(STORE);
+    Machine leader = cluster.controllers().getFirst();
+    leader.unmount(STORE);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(60 * SECOND);
+
+    assertThat(leader.disk().exists(STORE + "/job-1.job")).isFalse();
+    assertThat(status().toString()).contains("and the leader see different directories");
+
+    leader.setMounted(true);
+    ask(adding(7, "later"));
+    replaceAll(true);
+    assertThat(get("job")).isEqualTo(107);
+  }
+
   @Test
   void withoutAStoreAnUpdateWaitsForTheRepairOfWhatItBuildsOn() {
     serveWithInput(ServingCluster::onGraph);

@@ -258,6 +258,46 @@ class KeptGraphFaultsTest {
     }
   }
 
+  /** The graph and its column "label" are in the old store, and "pr" is saved in the new one. */
+  @ParameterizedTest
+  @CsvSource({"old,pr,false", "old,pr,true", "new,label,false", "new,label,true"})
+  void columnIsReadFromItsOwnStoreAlone(String gone, String column, boolean newLeader) {
+    try (KeptGraphs graphs = withColumns(1, World.SHARED + "/old")) {
+      graphs.store = World.SHARED + "/new";
+      graphs.run(CHANGES.get(1));
+      graphs.store = "";
+      Map<String, String> values = graphs.export(column);
+      if (newLeader) {
+        restart(graphs.cluster, graphs.cluster.controllers());
+      }
+
+      graphs.cluster.machines().forEach(each -> each.unmount(World.SHARED + "/" + gone));
+      graphs.erase(graphs.cluster.workers());
+
+      assertThat(graphs.export(column)).isEqualTo(values);
+      graphs.cluster.machines().forEach(each -> each.setMounted(true));
+      graphs.ask(graphs.drop(KeptInfo.BASE));
+      graphs.runFor(90);
+      assertThat(graphs.world.shared().filesUnder(World.SHARED + "/old")).isEmpty();
+      assertThat(graphs.world.shared().filesUnder(World.SHARED + "/new")).isEmpty();
+    }
+  }
+
+  @Test
+  void columnTakesItsGraphToAStoreThatHasJustBeenEmptied() {
+    try (KeptGraphs graphs = withColumns(1, World.SHARED + "/store")) {
+      graphs.runFor(5);
+      graphs.world.shared().filesUnder(graphs.store).forEach(graphs.world.shared()::lose);
+      graphs.run(CHANGES.get(1));
+      graphs.store = "";
+
+      graphs.erase(graphs.cluster.workers());
+
+      assertThat(graphs.export("pr"))
+          .isEqualTo(graphs.outputOf("pagerank --input links --ids text --iterations 3"));
+    }
+  }
+
   @Test
   void lostAndDroppedGraphOnWhichAServingJobBeganHoldsUpNoDrain() {
     try (KeptGraphs graphs = withColumns(1, "")) {

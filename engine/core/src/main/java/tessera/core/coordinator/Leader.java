@@ -150,7 +150,7 @@ final class Leader {
       drains.inherit();
       store.setFork(term.fork());
       store.inheritCopies(
-          term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class).values(),
+          term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class),
           this::recordStoreCopy,
           directories,
           worker ->
@@ -169,9 +169,9 @@ final class Leader {
     }
   }
 
-  private void recordStoreCopy(long dataset, Optional<StoreCopy.Recorded> value, Runnable done) {
-    Term.Changes changes = new Term.Changes().delete(StoreCopy.KEY + dataset);
-    value.ifPresent(each -> changes.put(StoreCopy.KEY + dataset, StoreCopy.Recorded.class, each));
+  private void recordStoreCopy(String key, Optional<StoreCopy.Recorded> value, Runnable done) {
+    Term.Changes changes = new Term.Changes().delete(key);
+    value.ifPresent(each -> changes.put(key, StoreCopy.Recorded.class, each));
     term.write(changes, done);
   }
 

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import tessera.core.backup.BackupContents;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.catalog.Catalog;
@@ -28,7 +27,6 @@ import tessera.core.store.StoreDirectories;
 import tessera.core.store.StoreLayout;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
-import tessera.internal.volume.Volume;
 import tessera.protocol.ArgumentRules;
 import tessera.protocol.Failure;
 import tessera.protocol.Fault;
@@ -149,24 +147,13 @@ final class Restore extends BackupOperation {
         case BackupContents.Job job ->
             copies.result(term.nextStamp()).ifPresent(saved -> recordJob(job, saved));
         case BackupContents.Table table ->
-            copies
-                .result(dataset.id())
-                .filter(this::copyToStore)
-                .ifPresent(
-                    saved ->
-                        record(
-                            changes ->
-                                catalog.restore(request.name(), origin(), table, saved, changes)));
+            recordOnceStored(
+                (saved, changes) ->
+                    catalog.restore(request.name(), origin(), table, saved, changes));
         case BackupContents.Graph graph ->
-            copies
-                .result(dataset.id())
-                .filter(this::copyToStore)
-                .ifPresent(
-                    saved ->
-                        record(
-                            changes ->
-                                catalog.keptInputs.add(
-                                    request.name(), graph.pieces(), saved, changes)));
+            recordOnceStored(
+                (saved, changes) ->
+                    catalog.keptInputs.add(request.name(), graph.pieces(), saved, changes));
       }
     }
   }
@@ -210,16 +197,11 @@ final class Restore extends BackupOperation {
     return restored.flatMap(Dataset::storeCopy).filter(copy -> !copy.covers(0));
   }
 
-  /** A directory on a network file system lies under no bare mount point, and needs none. */
   private Optional<PathCheck> pathCheckFor(JobSpec spec) {
-    Volume volume = spec.volumes().byDirectory().get(spec.checkpoints());
-    return backup.manifest().files().stream()
-        .findFirst()
-        .filter(_ -> volume != null && !volume.shared())
-        .map(
-            file ->
-                new PathCheck(
-                    store, DatasetDirectory.sharedLocation(spec).orElseThrow(), file.name()));
+    return DatasetDirectory.sharedLocation(spec)
+        .filter(_ -> !backup.manifest().files().isEmpty())
+        .filter(_ -> PathCheck.isNeededFor(spec.checkpoints(), spec.volumes()))
+        .map(directory -> new PathCheck(store, directory, "the machine of this command"));
   }
 
   /** The reply, while a jar is missing. Both are asked about, since that keeps them. */
@@ -333,10 +315,14 @@ final class Restore extends BackupOperation {
     metadata.pins.set(new JobMetadata.Pins(versions, job.lastTableVersion()), changes);
   }
 
-  private void record(Consumer<Term.Changes> toCatalog) {
+  private void recordOnceStored(BiConsumer<Manifest, Term.Changes> toCatalog) {
+    Optional<Manifest> saved = copies.result(dataset.id()).filter(this::copyToStore);
+    if (saved.isEmpty()) {
+      return;
+    }
     writing = true;
     Term.Changes changes = new Term.Changes();
-    toCatalog.accept(changes);
+    toCatalog.accept(saved.get(), changes);
     submissions.recordRestoredTable(request.name(), request.id(), changes);
     term.write(changes, () -> finish(new Reply.Accepted()));
   }

@@ -80,7 +80,10 @@ public final class Dataset {
   }
 
   final Repair repair;
-  Optional<StoreCopy> storeCopy = Optional.empty();
+
+  /** The newest last. Only what never changes has several, each in another store. */
+  final List<StoreCopy> storeCopies = new ArrayList<>();
+
   String stagedBy = "a restore";
 
   private final Store store;
@@ -132,25 +135,49 @@ public final class Dataset {
    * until the dataset is dropped. The directory's parent must exist.
    */
   public void copyTo(String directory, Volumes volumes) {
-    Volumes above = volumes.only(Volumes.upFrom(directory)::contains);
-    if (!above.byDirectory().containsKey(StoreLayout.storeOf(directory))) {
-      // They were recorded for other paths, before an upgrade gave the job its store.
-      above = Volumes.NONE;
-    } else if (storeCopy.isPresent()) {
-      storeCopy.get().volumes = above;
+    if (storeCopies.isEmpty()) {
+      addCopy(directory, volumes);
+    } else {
+      volumesOf(directory, volumes).ifPresent(known -> storeCopies.getFirst().volumes = known);
     }
-    if (storeCopy.isEmpty() && !dropped) {
-      var empty = StoreCopy.Recorded.empty(id, directory, above);
-      store.copyRecords.write(id, Optional.of(empty), () -> {});
-      storeCopy = Optional.of(new StoreCopy(store, this, empty));
+  }
+
+  /**
+   * Returns its copy in a store, and begins one there if it has none. Those in other stores stay,
+   * since what was saved beside them may build on them. It must not have been dropped.
+   */
+  public StoreCopy copyIn(StoreLayout layout, Volumes volumes) {
+    for (StoreCopy copy : storeCopies) {
+      if (copy.location().equals(layout.store())) {
+        return copy;
+      }
     }
+    addCopy(layout.kept(id), volumes);
+    return storeCopies.getLast();
+  }
+
+  private void addCopy(String directory, Volumes volumes) {
+    if (dropped) {
+      return;
+    }
+    String key = StoreCopy.KEY + id + (storeCopies.isEmpty() ? "" : "-" + storeCopies.size());
+    var empty =
+        StoreCopy.Recorded.empty(id, directory, volumesOf(directory, volumes).orElse(Volumes.NONE));
+    store.copyRecords.write(key, Optional.of(empty), () -> {});
+    storeCopies.add(new StoreCopy(store, this, key, empty));
+  }
+
+  /** Empty if they were recorded for other paths, before an upgrade gave the job its store. */
+  private static Optional<Volumes> volumesOf(String directory, Volumes volumes) {
+    return Optional.of(volumes.only(Volumes.upFrom(directory)::contains))
+        .filter(above -> above.byDirectory().containsKey(StoreLayout.storeOf(directory)));
   }
 
   /** The same for a staged dataset, beginning with the manifest that it is to be adopted with. */
   public StoreCopy copyTo(String directory, Volumes volumes, Manifest durable) {
     staged = Optional.of(durable);
     copyTo(directory, volumes);
-    return storeCopy.orElseThrow();
+    return storeCopies.getFirst();
   }
 
   /** What a copy in a store is to follow, if anything. */
@@ -164,8 +191,8 @@ public final class Dataset {
    * once.
    */
   public boolean secure(long manifest) {
-    if (storeCopy.isPresent()) {
-      return storeCopy.get().covers(manifest);
+    if (!storeCopies.isEmpty()) {
+      return storeCopies.getFirst().covers(manifest);
     }
     CopyCount.Census census = repair.census();
     int needed = store.copyCount.needed();
@@ -183,8 +210,15 @@ public final class Dataset {
     owner.ifPresent(Owner::copiesChanged);
   }
 
+  /** Of several, the newest that can be read, or else that was whole, or else the first. */
   public Optional<StoreCopy> storeCopy() {
-    return storeCopy;
+    if (storeCopies.size() < 2) {
+      return storeCopies.stream().findFirst();
+    }
+    return Stream.<Predicate<StoreCopy>>of(StoreCopy::isReadable, StoreCopy::lacksNothing)
+        .flatMap(usable -> storeCopies.reversed().stream().filter(usable))
+        .findFirst()
+        .or(() -> Optional.of(storeCopies.getFirst()));
   }
 
   /** Whether an epoch of its job is under way. */
@@ -209,8 +243,8 @@ public final class Dataset {
             files.size(),
             (int) files.stream().filter(census::isLost).count(),
             survivableDiskLosses(recorded.get()).stream().boxed().findFirst(),
-            storeCopy.map(StoreCopy::state).orElse(Status.InStore.NO_STORE),
-            storeCopy.map(StoreCopy::problem).orElse("")));
+            storeCopy().map(StoreCopy::state).orElse(Status.InStore.NO_STORE),
+            storeCopy().map(StoreCopy::problem).orElse("")));
   }
 
   /** Drops the dataset, unless it has been adopted. */
@@ -265,7 +299,7 @@ public final class Dataset {
   /** The oldest such write is durable. */
   public void committed() {
     recorded = recording.remove();
-    storeCopy.ifPresent(StoreCopy::committed);
+    storeCopies.forEach(StoreCopy::committed);
     releaseUnneeded();
     copiesChanged();
   }
@@ -323,7 +357,7 @@ public final class Dataset {
     return recorded.stream()
         .flatMap(each -> each.files().stream())
         .filter(census::isDestroyed)
-        .filter(file -> storeCopy.stream().allMatch(copy -> copy.hasLostPartOf(file)))
+        .filter(file -> storeCopies.stream().allMatch(copy -> copy.hasLostPartOf(file)))
         .flatMap(file -> census.liveHolders(file).stream())
         .anyMatch(store.health::isDrained);
   }
@@ -415,7 +449,7 @@ public final class Dataset {
    * copy.
    */
   Stream<String> lastHolders() {
-    Optional<StoreCopy> seen = storeCopy.filter(copy -> copy.isSeenSince(store.noticeTick));
+    Optional<StoreCopy> seen = storeCopy().filter(copy -> copy.isSeenSince(store.noticeTick));
     if (seen.filter(StoreCopy::lacksNothing).isPresent()) {
       return Stream.empty();
     }
@@ -441,7 +475,7 @@ public final class Dataset {
   }
 
   boolean isUnused() {
-    return dropped && !isPinned() && storeCopy.map(StoreCopy::isRemoved).orElse(true);
+    return dropped && !isPinned() && storeCopies.stream().allMatch(StoreCopy::isRemoved);
   }
 
   boolean isDropped() {

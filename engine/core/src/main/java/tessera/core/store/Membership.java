@@ -45,12 +45,14 @@ public final class Membership {
   private Set<String> present = Set.of();
   private boolean hearsAny;
   private int copies = 1;
+  private int inheritedCopies = 1;
 
   /** Takes over from an earlier leader, on a controller that has run for so many ticks. */
   void inherit(Recorded recorded, long nowTick) {
     long grace = Math.max(0, REDIALLED_TICKS - Store.GRACE_TICKS - nowTick);
     recorded.workers.forEach(name -> absentTicks.put(name, -grace));
     copies = recorded.copies;
+    inheritedCopies = copies;
   }
 
   /** Takes the names of the live workers that stay, and of those that are drained. */
@@ -80,6 +82,11 @@ public final class Membership {
   /** How many copies a file needs. */
   int copies() {
     return copies;
+  }
+
+  /** How many it needed when this leader took over. */
+  int inheritedCopies() {
+    return inheritedCopies;
   }
 
   /** Whether a worker is present, or has not been absent for long. */

@@ -6,16 +6,22 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.core.task.Ticks;
+import tessera.internal.volume.Volume;
 import tessera.protocol.Member;
 import tessera.protocol.SavedFileName;
+import tessera.protocol.Volumes;
 
 /**
- * Shows that a directory which a restore has made on its machine's own disk, under a unique name,
- * is every worker's. That holds on a single machine, and on the server of a network file system. It
+ * Shows that a directory which has been made on one machine's own disk, under a unique name, is
+ * every worker's. That holds on a single machine, and on the server of a network file system. It
  * does not under a mount point with nothing mounted. Runs on the event loop.
  */
 public final class PathCheck {
+  /** Stands for the directory in a worker's answer. */
+  private static final SavedFileName ANY_FILE = new SavedFileName(0, 0);
+
   private final Store store;
+  private final String maker;
   private final FileCopier.Inspect look;
   private final Set<Member> asked = new HashSet<>();
   private final Set<String> finding = new HashSet<>();
@@ -25,9 +31,17 @@ public final class PathCheck {
 
   private long nextTick;
 
-  public PathCheck(Store store, String directory, SavedFileName anyFile) {
+  /** {@code maker} names the machine that made the directory, for messages. */
+  public PathCheck(Store store, String directory, String maker) {
     this.store = store;
-    look = new FileCopier.Inspect(directory, new Inspection.Presence(anyFile));
+    this.maker = maker;
+    look = new FileCopier.Inspect(directory, new Inspection.Presence(ANY_FILE));
+  }
+
+  /** A directory on a network file system lies under no bare mount point, and needs none. */
+  public static boolean isNeededFor(String directory, Volumes seenByMaker) {
+    Volume volume = seenByMaker.byDirectory().get(directory);
+    return volume != null && !volume.shared();
   }
 
   /** Asks the workers that have not found the directory. */
@@ -57,8 +71,8 @@ public final class PathCheck {
         .findFirst()
         .map(
             worker ->
-                "%s and the machine of this command see different directories at %s; mount the same one on all"
-                    .formatted(worker, look.location()));
+                "%s and %s see different directories at %s; mount the same one on all"
+                    .formatted(worker, maker, look.location()));
   }
 
   private void ask(Member worker) {

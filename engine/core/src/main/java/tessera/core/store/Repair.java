@@ -86,8 +86,12 @@ final class Repair implements CopyCount.Findings {
   /** Those of them whose source only leavers hold. */
   private final Set<SavedFileName> rescues = new HashSet<>();
 
-  /** For those of them that read from the store, the segments that they stand in for. */
-  private final Map<SavedFileName, List<Segment>> fromStore = new HashMap<>();
+  /** Where a copy reads in a store, and the segments that it stands in for. */
+  private record FromStore(String directory, List<Segment> replaced) {
+    static final FromStore NOTHING = new FromStore("", List.of());
+  }
+
+  private final Map<SavedFileName, FromStore> fromStore = new HashMap<>();
 
   /** For each degraded file, when to stop waiting for its absent holders. */
   private Map<SavedFileName, Long> dueTicks = new HashMap<>();
@@ -204,6 +208,7 @@ final class Repair implements CopyCount.Findings {
     private final Dataset.Owner owner;
     private final Manifest manifest;
     private final CopyCount.Census census = census();
+    private final Optional<StoreCopy> storeCopy = dataset.storeCopy();
     private final List<Member> candidates = store.staying();
     private final int possibleCopies = Math.min(ReplicaSet.COPIES, candidates.size());
     private final int neededCopies = store.copyCount.needed();
@@ -306,7 +311,14 @@ final class Repair implements CopyCount.Findings {
     /** Returns the file's replacement, once that is durable. */
     private Optional<Manifest.Relocation> advanceCopy(SavedFile file) {
       Optional<List<Source>> stored = inStore(file);
-      List<Segment> replaced = stored.isPresent() ? sourceOf(file).segments() : List.of();
+      FromStore origin =
+          stored.isPresent()
+              ? new FromStore(storeCopy.orElseThrow().directory(), sourceOf(file).segments())
+              : FromStore.NOTHING;
+      if (stored.isPresent() && dataset.storeCopies.size() > 1) {
+        // If this store has gone, another takes its place.
+        dataset.storeCopies.forEach(StoreCopy::listSoon);
+      }
       var kind =
           census.awaitsHandOver(file) ? CopyScheduler.Kind.HAND_OVER : CopyScheduler.Kind.REPAIR;
       Copy earlier = copies.get(file.name());
@@ -315,8 +327,8 @@ final class Repair implements CopyCount.Findings {
               && earlier.kind != kind
               && kind == CopyScheduler.Kind.HAND_OVER
               && !earlier.isDurable();
-      if (turnsUrgent || !replaced.equals(fromStore.getOrDefault(file.name(), List.of()))) {
-        fromStore.put(file.name(), replaced);
+      if (turnsUrgent || !origin.equals(fromStore.getOrDefault(file.name(), FromStore.NOTHING))) {
+        fromStore.put(file.name(), origin);
         Optional.ofNullable(copies.remove(file.name())).ifPresent(Copy::abandon);
       }
       Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(kind, file, stored));
@@ -355,7 +367,7 @@ final class Repair implements CopyCount.Findings {
       copies.remove(file.name());
       copy.targets()
           .forEach(each -> conditions.put(new Replica(each, copy.name()), Condition.INTACT));
-      return Optional.of(copy.relocationOf(stored.isPresent() ? replaced : copy.segments()));
+      return Optional.of(copy.relocationOf(stored.isPresent() ? origin.replaced : copy.segments()));
     }
 
     /**
@@ -363,16 +375,16 @@ final class Repair implements CopyCount.Findings {
      * reads from the store itself, and soon saves again.
      */
     private Optional<List<Source>> inStore(SavedFile file) {
-      if (dataset.storeCopy.isEmpty() || owner.isRecomputable() || census.readable(file) > 0) {
+      if (storeCopy.isEmpty() || owner.isRecomputable() || census.readable(file) > 0) {
         return Optional.empty();
-      } else if (!file.isShared() && !dataset.storeCopy.get().lacksNothing()) {
+      } else if (!file.isShared() && !storeCopy.get().lacksNothing()) {
         // The rest can come only from disks that are put back, and those would delete this file.
         return Optional.empty();
       }
       List<Source> sources = new ArrayList<>();
       for (Segment segment : sourceOf(file).segments()) {
         Optional<Segment> found =
-            file.isShared() ? Optional.of(segment) : dataset.storeCopy.get().find(segment);
+            file.isShared() ? Optional.of(segment) : storeCopy.get().find(segment);
         if (found.isEmpty()) {
           return Optional.empty();
         }
@@ -388,10 +400,7 @@ final class Repair implements CopyCount.Findings {
           store.scheduler
           .new Copy(
               kind,
-              stored
-                  .flatMap(_ -> dataset.storeCopy)
-                  .map(it -> new Place(0, it.directory()))
-                  .orElse(disks),
+              stored.flatMap(_ -> storeCopy).map(it -> new Place(0, it.directory())).orElse(disks),
               stored.orElseGet(() -> List.of(sourceOf(file))),
               disks,
               Repair.this::copyChanged);

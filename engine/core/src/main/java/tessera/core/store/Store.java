@@ -6,7 +6,6 @@ import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.toSet;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -53,6 +52,9 @@ public final class Store {
   StoreCopy.Records copyRecords = (_, _, _) -> {};
   Optional<StoreDirectories> directories = Optional.empty();
   Consumer<Member> askForHeartbeat = _ -> {};
+
+  /** By the directory that each is to make. */
+  final Map<String, StoreProbe> probes = new TreeMap<>();
 
   /** The last tick at which no worker had given notice. */
   long noticeTick;
@@ -135,7 +137,9 @@ public final class Store {
     recordedMembership = recorded;
     recordMembership = write;
     // Of those without an owner, only a copy in a store was left.
-    datasets.values().stream().filter(each -> each.storeCopy.isPresent()).forEach(Dataset::abandon);
+    datasets.values().stream()
+        .filter(each -> !each.storeCopies.isEmpty())
+        .forEach(Dataset::abandon);
     membership.inherit(recorded.orElseGet(this::holders), clock.now());
   }
 
@@ -145,18 +149,19 @@ public final class Store {
    * @param askForHeartbeat has a worker fetch its tasks now
    */
   public void inheritCopies(
-      Collection<StoreCopy.Recorded> recorded,
+      Map<String, StoreCopy.Recorded> recorded,
       StoreCopy.Records records,
       StoreDirectories directories,
       Consumer<Member> askForHeartbeat) {
     copyRecords = records;
     this.directories = Optional.of(directories);
     this.askForHeartbeat = askForHeartbeat;
-    for (StoreCopy.Recorded each : recorded) {
-      Dataset dataset = dataset(each.dataset());
-      dataset.storeCopy = Optional.of(new StoreCopy(this, dataset, each));
-      dataset.storeCopy.get().learnVolumes();
-    }
+    recorded.forEach(
+        (key, each) -> {
+          Dataset dataset = dataset(each.dataset());
+          dataset.storeCopies.add(new StoreCopy(this, dataset, key, each));
+          dataset.storeCopies.getLast().learnVolumes();
+        });
   }
 
   /** How safe each job's checkpoint and each table's latest version is. */
@@ -192,7 +197,8 @@ public final class Store {
       horizon = nextStamp();
     }
     List.copyOf(datasets.values()).forEach(dataset -> dataset.repair.tick());
-    List.copyOf(datasets.values()).forEach(dataset -> dataset.storeCopy.ifPresent(StoreCopy::tick));
+    List.copyOf(datasets.values()).forEach(dataset -> dataset.storeCopies.forEach(StoreCopy::tick));
+    probes.values().forEach(StoreProbe::tick);
   }
 
   public long horizon() {
@@ -225,7 +231,7 @@ public final class Store {
     if (hadConfirmation && !reports.isEmpty()) {
       List.copyOf(datasets.values()).stream()
           .filter(Dataset::hasWriters)
-          .forEach(dataset -> dataset.storeCopy.ifPresent(StoreCopy::advance));
+          .forEach(dataset -> dataset.storeCopies.forEach(StoreCopy::advance));
     }
     if (copyCount.setUnreadable(worker, unreadable)) {
       reviewSoon();

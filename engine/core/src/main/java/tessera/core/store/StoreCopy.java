@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.store.FileCopier.Place;
@@ -36,7 +37,7 @@ import tessera.protocol.Volumes;
  * the next is recorded, by the same rule as on a worker's disk.
  */
 public final class StoreCopy {
-  /** With a dataset's id, the key of its {@link Recorded} in the metadata store. */
+  /** With a dataset's id, and a number for each further copy, the key of a {@link Recorded}. */
   public static final String KEY = "store-copy-";
 
   /** A sound store takes a serving job's checkpoint sooner than this. */
@@ -66,10 +67,10 @@ public final class StoreCopy {
     }
   }
 
-  /** Writes or erases a dataset's record, in order with all other writes. */
+  /** Writes or erases a record, in order with all other writes. */
   @FunctionalInterface
   public interface Records {
-    void write(long dataset, Optional<Recorded> value, Runnable done);
+    void write(String key, Optional<Recorded> value, Runnable done);
   }
 
   /** {@code firstStamp} is below the name of every file that the transfer makes. */
@@ -78,6 +79,7 @@ public final class StoreCopy {
 
   private final Store store;
   private final Dataset dataset;
+  private final String key;
 
   /** The record that is durable, and then those that are being written. */
   private final Deque<Recorded> records = new ArrayDeque<>();
@@ -105,7 +107,8 @@ public final class StoreCopy {
   /** No client has been answered from a later manifest than this, unless the copy covered it. */
   private long revealed;
 
-  StoreCopy(Store store, Dataset dataset, Recorded recorded) {
+  StoreCopy(Store store, Dataset dataset, String key, Recorded recorded) {
+    this.key = key;
     this.store = store;
     this.dataset = dataset;
     records.add(recorded);
@@ -176,6 +179,21 @@ public final class StoreCopy {
     return records.getFirst().copy.filter(copy -> copy.id() >= id && isWhole(copy)).isPresent();
   }
 
+  /** Tells when it {@link #covers} the manifest, and has been seen since this call. */
+  public BooleanSupplier coversAtNextLook(long id) {
+    long tick = store.clock.now();
+    return () -> covers(id) && isSeenSince(tick);
+  }
+
+  /** Whether it is current, and its store answers. */
+  boolean isReadable() {
+    return isCurrent() && !upkeep.isSilent();
+  }
+
+  void listSoon() {
+    upkeep.listSoon();
+  }
+
   /** Whether it has a serving job's input, under any later leader too. */
   public boolean hasInput() {
     return records.getFirst().copy.filter(Manifest::hasInput).isPresent();
@@ -224,9 +242,13 @@ public final class StoreCopy {
 
   /** What holds the copy up, or empty. */
   public String problem() {
-    return upkeep.isUnreachable()
-        ? "the workers cannot use " + directory() + "; the leader's log says why"
-        : pass.map(each -> each.transfer.problem()).orElse("");
+    if (!upkeep.isUnreachable()) {
+      return pass.map(each -> each.transfer.problem()).orElse("");
+    }
+    return Optional.ofNullable(store.probes.get(parent()))
+        .map(StoreProbe::problem)
+        .filter(problem -> !problem.isEmpty() && lastCopy().isEmpty())
+        .orElse("the workers cannot use " + directory() + "; the leader's log says why");
   }
 
   /** For whatever is waiting for it. */
@@ -449,7 +471,7 @@ public final class StoreCopy {
         new Recorded(dataset.id(), directory(), copy, atNanos, volumes, isComplete(copy));
     records.add(next);
     store.copyRecords.write(
-        dataset.id(),
+        key,
         Optional.of(next),
         () -> {
           records.remove();
@@ -495,12 +517,21 @@ public final class StoreCopy {
     if (dataset.toCopy().isEmpty()) {
       return;
     }
-    if (volumes.byDirectory().isEmpty() && lastCopy().isEmpty()) {
+    if (volumes.byDirectory().isEmpty() && lastCopy().isEmpty() && directory().startsWith("/")) {
       // An upgrade gave it the store, so no admission has made the directories.
-      store.directories.ifPresent(each -> each.makeFirstParentOf(directory()));
+      store.directories.ifPresent(
+          each ->
+              store
+                  .probes
+                  .computeIfAbsent(parent(), _ -> new StoreProbe(store, each, directory()))
+                  .begin());
     } else {
       store.directories.ifPresent(each -> each.remakeParentOf(directory(), volumes));
     }
+  }
+
+  private String parent() {
+    return StoreLayout.parentOf(directory());
   }
 
   /** A backup that has pinned the dataset may be reading from the store. */
@@ -515,7 +546,7 @@ public final class StoreCopy {
           removing = gone;
           removalTick = store.clock.now() + Store.GRACE_TICKS;
           if (gone) {
-            store.copyRecords.write(dataset.id(), Optional.empty(), () -> removed = true);
+            store.copyRecords.write(key, Optional.empty(), () -> removed = true);
           }
         });
   }

@@ -49,22 +49,9 @@ public final class StoreDirectories {
         () -> underWay.remove(parent));
   }
 
-  /**
-   * Makes the parent of a copy of whose store nothing is known. Its volumes are recorded only once
-   * a worker has seen it too, so a leader that lacks the mount binds no later one.
-   */
-  void makeFirstParentOf(String directory) {
-    String parent = StoreLayout.parentOf(directory);
-    if (directory.startsWith("/") && underWay.add(parent)) {
-      makeParentOf(
-          directory,
-          Volumes.NONE,
-          _ -> underWay.remove(parent),
-          problem -> {
-            LOG.warn("cannot make {}: {}", parent, problem);
-            underWay.remove(parent);
-          });
-    }
+  /** Removes a directory if it can. */
+  void remove(String directory, Runnable ended) {
+    scope.start("remove-probe", () -> files.delete(directory), ended);
   }
 
   /** Tells what is on the way to a copy's store, if this machine sees the copy's directory. */
@@ -91,14 +78,20 @@ public final class StoreDirectories {
    */
   public void makeParentOf(
       String directory, Volumes seen, Consumer<Volumes> made, Consumer<String> failed) {
+    makeInStore(StoreLayout.parentOf(directory), seen, made, failed);
+  }
+
+  /** The same for any directory that lies directly in a store. */
+  void makeInStore(
+      String directory, Volumes seen, Consumer<Volumes> made, Consumer<String> failed) {
     scope.start(
         "make-store",
         () -> {
           try {
             seen.expectedOf(files.mounts(), List.of()).requireMounted(directory, files.mounts());
-            files.makeDirectory(StoreLayout.parentOf(directory));
+            files.makeDirectory(directory);
             scope.post(
-                made, Volumes.above(List.of(StoreLayout.storeOf(directory)), files.mounts()));
+                made, Volumes.above(List.of(StoreLayout.parentOf(directory)), files.mounts()));
           } catch (IOException | RuntimeException e) {
             scope.post(failed, e.toString());
           }

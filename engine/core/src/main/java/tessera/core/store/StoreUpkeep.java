@@ -79,6 +79,11 @@ final class StoreUpkeep {
     return listings > 0;
   }
 
+  /** Whether the latest listings have gone unanswered. */
+  boolean isSilent() {
+    return seenTick < askedTick && (listings > 1 || store.clock.now() - askedTick > PATIENCE_TICKS);
+  }
+
   boolean wasSeenSince(long tick) {
     return seenTick >= tick;
   }

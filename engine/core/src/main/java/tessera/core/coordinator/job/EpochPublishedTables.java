@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.catalog.StagedPieces;
@@ -50,7 +51,7 @@ final class EpochPublishedTables {
   private record Writing(TopUp topUp, Scope scope, Consumer<List<Manifest.Relocation>> done) {}
 
   /** A table that has all its copies, and replaces nothing until the store has it too. */
-  private record Storing(StoreCopy copy, long id, Scope scope, Runnable done) {}
+  private record Storing(StoreCopy copy, BooleanSupplier isThere, Scope scope, Runnable done) {}
 
   /**
    * The earlier datasets that bear on whether a new one outlives the workers.
@@ -235,18 +236,15 @@ final class EpochPublishedTables {
     // The base goes second, so that it is never tied to a store that does not work.
     Consumer<Dataset> copyBase =
         base -> {
-          if (base.storeCopy().isEmpty()) {
-            base.copyTo(layout.get().kept(base.id()), volumes);
-          }
-          storing =
-              Optional.of(new Storing(base.storeCopy().orElseThrow(), base.id(), scope, done));
+          StoreCopy its = base.copyIn(layout.get(), volumes);
+          storing = Optional.of(new Storing(its, its.coversAtNextLook(base.id()), scope, done));
         };
     StoreCopy copy = dataset.copyTo(layout.get().kept(dataset.id()), volumes, safe);
     storing =
         Optional.of(
             new Storing(
                 copy,
-                safe.id(),
+                () -> copy.covers(safe.id()),
                 scope,
                 () ->
                     basis
@@ -293,7 +291,7 @@ final class EpochPublishedTables {
   }
 
   private void endIfStored(Storing open) {
-    if (open.copy.covers(open.id)) {
+    if (open.isThere.getAsBoolean()) {
       storing = Optional.empty();
       open.done.run();
     } else if (open.copy.unreadableSource().isPresent()) {
