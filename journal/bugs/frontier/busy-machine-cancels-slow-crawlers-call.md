@@ -6,7 +6,7 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** By the code, the lease, the queueing of its URLs, a wait of 100 ms and the extension all had to fit in two graces. A lease that only just met its grace left too little.
 
-**Fix.** Once a call has over 1 MiB, which is what clients take unread, its leases get their extension before any of their URLs is queued. The case then held in 3 of 3 runs, with three clusters on four cores. For a client with a smaller window, a stall in the first MiB can still cancel the call. That stays: sending those URLs could give two crawlers one lease, and extending every lease in advance would add a round trip to each call, and withhold its URLs for at least 30 s more after each recovery.
+**Fix.** Once a call has over 1 MiB, which is what clients take unread, its leases get their extension before any of their URLs is queued. The case then held in 3 of 3 runs, with three clusters on four cores. [A later fix](stall-cancels-call-with-a-small-window.md) covers clients with a smaller window.
 
 **Test.** `SlowClusterTest.answerTooLargeToLeaveAtOnceMayWaitWithoutAskingTheCluster`. It failed without the fix.
 

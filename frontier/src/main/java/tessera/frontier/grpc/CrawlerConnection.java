@@ -8,6 +8,10 @@ import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.ChannelPipeline;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Exception;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2FrameListener;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2FrameListenerDecorator;
+import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2Settings;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
@@ -81,6 +85,22 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
     pings = new Pings(pipeline.context(http2), http2);
     http2.decoder().frameListener(pings);
     http2.decoder().frameListener(new OversizedMessages(http2, this::addHeld));
+    followStreamWindow(http2);
+  }
+
+  /** Clients that tune their window announce each change in new settings. */
+  private void followStreamWindow(Http2ConnectionHandler http2) {
+    leaseWindow.setStreamWindow(http2.encoder().flowController().initialWindowSize());
+    Http2FrameListener follower =
+        new Http2FrameListenerDecorator(http2.decoder().frameListener()) {
+          @Override
+          public void onSettingsRead(ChannelHandlerContext from, Http2Settings settings)
+              throws Http2Exception {
+            leaseWindow.setStreamWindow(http2.encoder().flowController().initialWindowSize());
+            super.onSettingsRead(from, settings);
+          }
+        };
+    http2.decoder().frameListener(follower);
   }
 
   /** Once the gate has admitted this connection, it is not asked again. */

@@ -133,10 +133,12 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
     LeaseWindow window = call.joinLeaseWindow();
     int left = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
     AtomicLong bytes = new AtomicLong();
+    AtomicLong windowUsed = new AtomicLong();
     ObjLongConsumer<Url> crawler =
         (url, leaveByNanos) -> {
           URLInfo info = Items.info(url);
           bytes.addAndGet(info.getSerializedSize());
+          windowUsed.addAndGet(Leasing.bytesOf(url));
           call.sendBy(leaveByNanos, () -> out.onNext(info));
         };
     while (left > 0 && bytes.get() < ENOUGH_LEASED_BYTES && window.awaitRead()) {
@@ -153,8 +155,9 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
                   behind.set(!call.isSentWithin(Leasing.QUICK_NANOS));
                   return behind.get() || Context.current().isCancelled();
                 };
+            long windowBytes = window.bytesTakenUnread() - windowUsed.get();
             Leasing.Handout handout =
-                leasing.leaseAfter(bytesBefore, wanted, queues, stop, crawler);
+                leasing.leaseWithin(windowBytes, wanted, queues, stop, crawler);
             boolean exhausted = handout.queues < queues && !behind.get();
             done.set(new Step(handout, exhausted || wanted.key().isPresent()));
           });

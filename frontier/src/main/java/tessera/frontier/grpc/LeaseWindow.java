@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
 final class LeaseWindow {
   static final long MAX_UNREAD_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** HTTP/2 clients take about this much of an answer whether or not anyone reads it. */
+  /** Most HTTP/2 clients take about this much of an answer whether or not anyone reads it. */
   static final long INITIAL_BYTES = 1 << 20;
 
   /** The calls whose URLs are queued in the gateway, oldest first. */
@@ -20,6 +20,17 @@ final class LeaseWindow {
 
   private long sentQueues;
   private long sentBytes;
+  private volatile long streamWindowBytes = INITIAL_BYTES;
+
+  /** Notes the flow-control window that the client gives each of its calls. */
+  void setStreamWindow(long bytes) {
+    streamWindowBytes = bytes;
+  }
+
+  /** How much of a call can be expected to leave at once, even if its crawler does not read. */
+  long bytesTakenUnread() {
+    return Math.min(INITIAL_BYTES, streamWindowBytes);
+  }
 
   /** How many queues the next step may take. It is 0 until their size is known. */
   synchronized long queues() {

@@ -1,5 +1,7 @@
 package tessera.frontier.grpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.grpc.Context;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -39,7 +41,7 @@ import tessera.frontier.protocol.Url;
  * <p>URLs can also wait here for a crawler that reads slowly. Their leases are then extended at
  * once, by as long as they may wait, so that a later stall of the cluster does no harm. Each lease
  * has a second grace for that, after which the {@link Outbox} drops its URL, whatever this class is
- * waiting for. See {@link Handout}. An answer that is too large to leave at once does not run that
+ * waiting for. See {@link Handout}. An answer that exceeds its client's window does not run that
  * race: its leases are renewed with their extension before any URL is queued.
  *
  * <p>A grace would lengthen a short term noticeably, and an extension any term, so the owner of
@@ -99,17 +101,16 @@ final class Leasing {
    * @param crawler takes each URL, and the time by which it must have left
    */
   Handout lease(Wanted wanted, int queues, BooleanSupplier stop, ObjLongConsumer<Url> crawler) {
-    return leaseAfter(0, wanted, queues, stop, crawler);
+    return leaseWithin(LeaseWindow.INITIAL_BYTES, wanted, queues, stop, crawler);
   }
 
-  /** The same, for a call that has sent so many bytes before. */
-  Handout leaseAfter(
-      long sentBytes,
+  /** The same, for a call whose client takes so many more bytes without reading them. */
+  Handout leaseWithin(
+      long windowBytes,
       Wanted wanted,
       int queues,
       BooleanSupplier stop,
       ObjLongConsumer<Url> crawler) {
-    long windowBytes = LeaseWindow.INITIAL_BYTES - sentBytes;
     List<Integer> candidates = candidates(wanted);
     Map<Integer, Integer> rooms = new HashMap<>();
     int spareBytes = LARGE_URL_BYTES;
@@ -269,14 +270,17 @@ final class Leasing {
   private static long bytesOf(Map<Integer, Leased> answers) {
     return answers.values().stream()
         .flatMap(answer -> answer.urls().stream())
-        .mapToLong(
-            url ->
-                (long) url.text().length()
-                    + url.queue().key().length()
-                    + url.queue().crawl().length()
-                    + url.metadata().length
-                    + FRAMING_BYTES)
+        .mapToLong(Leasing::bytesOf)
         .sum();
+  }
+
+  /** No less than a URL takes of its call's window. */
+  static long bytesOf(Url url) {
+    return (long) url.text().getBytes(UTF_8).length
+        + url.queue().key().getBytes(UTF_8).length
+        + url.queue().crawl().getBytes(UTF_8).length
+        + url.metadata().length
+        + FRAMING_BYTES;
   }
 
   private List<Integer> candidates(Wanted wanted) {

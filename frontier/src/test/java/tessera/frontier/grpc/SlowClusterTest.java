@@ -12,6 +12,7 @@ import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Local;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import io.grpc.CallOptions;
 import io.grpc.ClientCall;
@@ -21,6 +22,12 @@ import io.grpc.Metadata;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.stub.BlockingClientCall;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,6 +55,10 @@ import tessera.frontier.protocol.Url;
 import tessera.protocol.Frames;
 
 class SlowClusterTest {
+  private static final int PREFACE_BYTES = 24;
+  private static final int FRAME_HEADER_BYTES = 9;
+  private static final int WINDOW_UPDATE = 8;
+
   private final FakeFrontier frontier = new FakeFrontier(1);
 
   @Test
@@ -110,47 +121,140 @@ class SlowClusterTest {
     assertThat(lease(1, 500, 9)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "語"})
+  void callOfACrawlerWithASmallWindowOutlastsAStall(String letter) throws Exception {
+    StallingCluster cluster = new StallingCluster();
+    try (Stubs stubs = new Stubs(cluster)) {
+      // Only the bytes of the longer letter exceed the window, and not its characters.
+      int urls = letter.equals("x") ? 999 : 60;
+      discover(
+          IntStream.range(0, urls)
+              .mapToObj(i -> i + ":" + letter.repeat(900))
+              .toArray(String[]::new));
+      try (UnreadCall call = new UnreadCall(stubs.address, 65_535)) {
+        call.begun.get(1, TimeUnit.MINUTES);
+        cluster.callEnded.completeOnTimeout(null, 3, TimeUnit.SECONDS).join();
+        cluster.stallOver.complete(null);
+
+        assertThat(call.readAll()).isEqualTo(Status.Code.OK);
+        assertThat(call.urls).hasValue(urls);
+        frontier.advance(Duration.ofSeconds(30).minusNanos(1));
+        assertThat(lease(1, 500, 999)).isEmpty();
+        frontier.advance(Duration.ofSeconds(1));
+        assertThat(lease(2, 500, 999)).hasSize(urls);
+      } finally {
+        cluster.stallOver.complete(null);
+      }
+    }
+  }
+
+  /** The crawler's window has room for them, but its connection takes no more than 64 KiB. */
   @Test
   void unreadUrlsAreDroppedWhileTheirExtensionIsStillUnanswered() throws Exception {
-    CompletableFuture<Void> callEnded = new CompletableFuture<>();
-    CompletableFuture<Void> extensionAllowed = new CompletableFuture<>();
-    FrontierJob slowToExtend =
-        envelopes -> {
-          if (envelopes.getFirst().open().orElseThrow() instanceof Command.Extend) {
-            Context.current().addListener(_ -> callEnded.complete(null), Runnable::run);
-            extensionAllowed.join();
-          }
-          return frontier.call(envelopes);
-        };
-    try (Stubs stubs = new Stubs(slowToExtend)) {
+    StallingCluster cluster = new StallingCluster();
+    InetAddress host = InetAddress.getLoopbackAddress();
+    try (Stubs stubs = new Stubs(cluster);
+        ServerSocket path = new ServerSocket(0, 1, host)) {
       discover(
           IntStream.range(0, 999).mapToObj(i -> i + ":" + "x".repeat(900)).toArray(String[]::new));
-      ManagedChannel narrow =
-          NettyChannelBuilder.forTarget(stubs.channel.authority())
-              .usePlaintext()
-              .flowControlWindow(65_535)
-              .build();
-      CompletableFuture<Status> end = new CompletableFuture<>();
-      var call = narrow.newCall(URLFrontierGrpc.getGetURLsMethod(), CallOptions.DEFAULT);
-      try {
-        call.start(
-            new ClientCall.Listener<>() {
-              @Override
-              public void onClose(Status status, Metadata trailers) {
-                end.complete(status);
-              }
-            },
-            new Metadata());
-        call.sendMessage(GetParams.getDefaultInstance());
-        call.halfClose();
+      try (UnreadCall call = new UnreadCall("localhost:" + path.getLocalPort(), 1 << 20);
+          Socket near = path.accept();
+          Socket far = new Socket(host, stubs.server.port())) {
+        Thread.startVirtualThread(() -> carryAllButWindowUpdates(near, far));
+        Thread.startVirtualThread(() -> carry(far, near));
 
-        callEnded.get(1, TimeUnit.MINUTES);
-        call.request(999);
-        assertThat(end.get(1, TimeUnit.MINUTES).getCode()).isEqualTo(Status.Code.CANCELLED);
+        cluster.callEnded.get(1, TimeUnit.MINUTES);
+        assertThat(call.readAll()).isEqualTo(Status.Code.CANCELLED);
       } finally {
-        extensionAllowed.complete(null);
-        narrow.shutdownNow();
+        cluster.stallOver.complete(null);
       }
+    }
+  }
+
+  /** Grants leases, and then answers nothing about them. */
+  private final class StallingCluster implements FrontierJob {
+    final CompletableFuture<Void> callEnded = new CompletableFuture<>();
+    final CompletableFuture<Void> stallOver = new CompletableFuture<>();
+
+    @Override
+    public List<Answer> call(List<Envelope> envelopes) {
+      Command command = envelopes.getFirst().open().orElseThrow();
+      if (command instanceof Command.Extend || command instanceof Command.Delivered) {
+        Context.current().addListener(_ -> callEnded.complete(null), Runnable::run);
+        stallOver.join();
+      }
+      return frontier.call(envelopes);
+    }
+  }
+
+  /** A {@code GetURLs} call whose crawler reads one URL, and then waits. */
+  private static final class UnreadCall extends ClientCall.Listener<URLInfo>
+      implements AutoCloseable {
+    final AtomicLong urls = new AtomicLong();
+    final CompletableFuture<Void> begun = new CompletableFuture<>();
+    private final CompletableFuture<Status> end = new CompletableFuture<>();
+    private final ManagedChannel channel;
+    private final ClientCall<GetParams, URLInfo> call;
+
+    UnreadCall(String address, int windowBytes) {
+      channel =
+          NettyChannelBuilder.forTarget(address)
+              .usePlaintext()
+              .flowControlWindow(windowBytes)
+              .build();
+      call = channel.newCall(URLFrontierGrpc.getGetURLsMethod(), CallOptions.DEFAULT);
+      call.start(this, new Metadata());
+      call.sendMessage(GetParams.getDefaultInstance());
+      call.halfClose();
+      call.request(1);
+    }
+
+    Status.Code readAll() throws Exception {
+      call.request(999);
+      return end.get(1, TimeUnit.MINUTES).getCode();
+    }
+
+    @Override
+    public void onMessage(URLInfo url) {
+      urls.incrementAndGet();
+      begun.complete(null);
+    }
+
+    @Override
+    public void onClose(Status status, Metadata trailers) {
+      end.complete(status);
+    }
+
+    @Override
+    public void close() {
+      channel.shutdownNow();
+    }
+  }
+
+  private static void carry(Socket from, Socket to) {
+    try {
+      from.getInputStream().transferTo(to.getOutputStream());
+    } catch (IOException _) {
+      // The test is over.
+    }
+  }
+
+  private static void carryAllButWindowUpdates(Socket from, Socket to) {
+    try {
+      DataInputStream frames = new DataInputStream(from.getInputStream());
+      to.getOutputStream().write(frames.readNBytes(PREFACE_BYTES));
+      while (true) {
+        int lengthAndType = frames.readInt();
+        byte[] frame = new byte[FRAME_HEADER_BYTES + (lengthAndType >>> 8)];
+        ByteBuffer.wrap(frame).putInt(lengthAndType);
+        frames.readFully(frame, 4, frame.length - 4);
+        if (frame[3] != WINDOW_UPDATE) {
+          to.getOutputStream().write(frame);
+        }
+      }
+    } catch (IOException _) {
+      // The test is over.
     }
   }
 
