@@ -19,7 +19,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - **Seen:** a `recovery` event that a leader showed in its last second [can go with it](bugs/job-fate/case-waits-for-an-event-that-the-kill-took.md). The next one then reports the same lost time, so a client that followed both and adds them up counts it twice.
-- **Seen:** after a controller's files were put back with `cp -a`, its disk got a new id at every later start.
 - A serving job that a build before 05501d78 restored with another partitioner [fails after the upgrade](decisions/stored-formats.md#what-cannot-be-fixed).
 - [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.

@@ -11,8 +11,7 @@ One of three controllers was down while a table was replaced. The other two lost
 
 At first a backup that was put back with `cp -r` passed for the original, as an independent check showed (`upgrade-from-copied-backups-serves-an-old-table`). `EarlierCopy` now tells it by times of change that are later than its last transaction; `EarlierCopyTest` was seen to fail without that.
 
-**What is left.** The records of 0.2.0 forget a worker after 10 s of absence, not a minute.
-A single controller does not wait. It did at first, and `SavedStateIT` showed that a moved cluster then could not go on from its `--store`.
+**What is left.** The records of 0.2.0 forget a worker after 10 s of absence, not a minute. A single controller [was exempt for a while](backup-of-the-only-controller-is-served-at-the-upgrade.md).
 
 **Tests.** `ControllerDisksTest.olderRecordsOfFormat9AreNotServedWhileARecordedWorkerIsLate` and `DiskIdTest`. The first was seen to fail with the wait switched off. The case showed the bug, and now holds.
 

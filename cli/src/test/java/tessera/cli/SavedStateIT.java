@@ -203,6 +203,12 @@ class SavedStateIT {
     for (int worker = 0; worker < 3; worker++) {
       Files.move(work.resolve("cluster/worker-" + worker), work.resolve("lost-" + worker));
     }
+    // The controller's files are a copy, and could be an old backup that only those disks reveal.
+    Command up = Command.start(work, "cluster", "up", "cluster", "--workers=3", "--threads=1");
+    for (int worker = 0; worker < 3; worker++) {
+      Command.start(work, "drain", "worker-" + worker, "--cluster=cluster").succeeds();
+    }
+    up.succeeds();
     try (TestCluster cluster = new TestCluster(work, 3, 1)) {
       checkStored(cluster, "");
     }

@@ -152,7 +152,7 @@ public final class SimulatedEnsemble {
 
   /** Puts copies in the place of the disks of the controllers, which are stopped. */
   public void copyDisks() {
-    members.values().forEach(member -> member.id++);
+    members.values().forEach(member -> member.id = KnownDisks.newId(Long.reverse(++lostDisks)));
   }
 
   /** Returns what gives the controllers the very disks that they have now. They must be stopped. */

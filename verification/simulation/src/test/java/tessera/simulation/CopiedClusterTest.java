@@ -3,6 +3,7 @@ package tessera.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -10,8 +11,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Controller;
 import tessera.api.TableRequest;
+import tessera.core.metadata.KnownDisks;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
+import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.world.Machine;
@@ -91,6 +94,30 @@ class CopiedClusterTest extends ServingCluster {
     cluster.machines().forEach(cluster::start);
     cancel();
     assertThat(world.shared().filesUnder(Cluster.CHECKPOINTS)).isNotEmpty().isEqualTo(files);
+  }
+
+  @Test
+  void backupOfTheOnlyControllerIsNotServedAtTheUpgradeWhileWorkersAreAway() {
+    serve(false);
+    var _ = stop();
+    Runnable backup = cluster.ensemble().setAside();
+    cluster.machines().forEach(cluster::start);
+    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    var _ = stop();
+    backup.run();
+    cluster.ensemble().metadata().remove(KnownDisks.KEY);
+    OldStore.setFormat(cluster, 9);
+    cluster.ensemble().copyDisks();
+    cluster.controllers().forEach(cluster::start);
+
+    List<Reply> replies = new ArrayList<>();
+    client.ask(new Request.ListRevoked(), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(replies).isEmpty();
+
+    cluster.workers().forEach(cluster::start);
+    await(() -> !replies.isEmpty());
+    assertThat(replies.toString()).contains("has seen a later record");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.SECOND;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Tag;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import tessera.api.Controller;
 import tessera.api.TableRequest;
 import tessera.core.backup.BackupClient;
-import tessera.core.metadata.KnownDisks;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -77,26 +75,6 @@ class KnownStorageBugsTest extends ServingCluster {
 
     Reply reply = ask(new Request.ListJobs());
     assertThrows(AssertionError.class, () -> assertThat(reply).isInstanceOf(Reply.Listed.class));
-  }
-
-  @Test
-  void backupOfTheOnlyControllerIsNotServedAtTheUpgradeWhileWorkersAreAway() {
-    Runnable backup = stop();
-    cluster.machines().forEach(cluster::start);
-    assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
-    var _ = stop();
-    backup.run();
-    cluster.ensemble().metadata().remove(KnownDisks.KEY);
-    OldStore.setFormat(cluster, 9);
-    cluster.ensemble().copyDisks();
-    cluster.controllers().forEach(cluster::start);
-
-    List<Reply> replies = new ArrayList<>();
-    client.ask(new Request.ListRevoked(), replies::add);
-    world.eventQueue().runFor(60 * SECOND);
-    assertThrows(
-        AssertionError.class,
-        () -> assertThat(replies).doesNotContain(new Reply.Revoked(List.of())));
   }
 
   @Test

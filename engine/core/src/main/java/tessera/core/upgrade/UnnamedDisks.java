@@ -12,8 +12,7 @@ import tessera.protocol.Message.Heartbeat;
 /**
  * Stands in for the {@link KnownDisks} in records of format 9, which name no disks. A controller's
  * disk counts as known if its files have been in place since then, and a worker's if it has a
- * recorded name and a mark. A single controller is never left behind by others, so it awaits
- * nobody.
+ * recorded name and a mark.
  */
 public final class UnnamedDisks {
   private UnnamedDisks() {}
@@ -23,7 +22,6 @@ public final class UnnamedDisks {
       Term term, Map<String, Long> voting, int count, List<Heartbeat> heard) {
     if (term.inherits(KnownDisks.KEY)
         || voting.isEmpty()
-        || count == 1
         || voting.values().stream().filter(KnownDisks::predatesFormat10).count() > count / 2) {
       return List.of();
     }

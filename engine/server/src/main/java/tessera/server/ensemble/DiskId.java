@@ -55,14 +55,15 @@ final class DiskId {
   void load() throws IOException {
     Optional<String> saved = DurableFiles.readSealed(file);
     String recorded = DurableFiles.readSealed(inode).orElse("");
-    if (!hasSnapshot() || !logsAreIntact()) {
+    boolean isOwn = saved.isPresent() && isOfAMark(recorded);
+    if (!hasSnapshot() || !logsAreIntact(isOwn ? changeTimeOf(file) : FileTime.fromMillis(0))) {
       renew();
     } else if (Files.notExists(inode) && !copied.getAsBoolean()) {
       // Format 9 gave its disks no id.
       id = KnownDisks.upgradedId(ThreadLocalRandom.current().nextLong());
       save(/* idToo= */ true);
-    } else if (saved.isPresent() && isOfAMark(recorded)) {
-      id = Long.parseLong(saved.get());
+    } else if (isOwn) {
+      id = Long.parseLong(saved.orElseThrow());
       save(/* idToo= */ false);
     } else if (saved.isPresent() && recorded.equals(inodeOf(file))) {
       // Format 8 left no marks.
@@ -108,20 +109,28 @@ final class DiskId {
    * Tools like rsync put back only the files that differ, with their old times of modification.
    * ZooKeeper only ever writes to a log, which sets the time of change to the same. It allocates
    * each log ahead, so a shorter one was cut.
+   *
+   * @param idTime when the id was given. It already accounts for what happened to a log before
    */
-  private boolean logsAreIntact() throws IOException {
+  private boolean logsAreIntact(FileTime idTime) throws IOException {
     boolean any = false;
     try (DirectoryStream<Path> logs = Files.newDirectoryStream(files, "log.*")) {
       for (Path log : logs) {
-        FileTime changed = (FileTime) Files.getAttribute(log, "unix:ctime");
-        if (changed.toMillis() - Files.getLastModifiedTime(log).toMillis() > CLOCK_STEP_MILLIS
-            || Files.size(log) < ZooKeeperSettings.LOG_STEP_KIB * 1024L) {
+        FileTime changed = changeTimeOf(log);
+        boolean replacedOrCut =
+            changed.toMillis() - Files.getLastModifiedTime(log).toMillis() > CLOCK_STEP_MILLIS
+                || Files.size(log) < ZooKeeperSettings.LOG_STEP_KIB * 1024L;
+        if (replacedOrCut && changed.compareTo(idTime) >= 0) {
           return false;
         }
         any = true;
       }
     }
     return any;
+  }
+
+  private static FileTime changeTimeOf(Path file) throws IOException {
+    return (FileTime) Files.getAttribute(file, "unix:ctime");
   }
 
   private boolean isOfAMark(String recorded) throws IOException {

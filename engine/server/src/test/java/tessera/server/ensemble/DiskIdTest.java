@@ -77,6 +77,25 @@ class DiskIdTest {
   }
 
   @Test
+  void logThatWasPutBackGivesOnlyOneNewIdEachTime() throws IOException {
+    putLogBack();
+    long first = load();
+    assertThat(load()).isEqualTo(first).isNotEqualTo(-77);
+
+    putLogBack();
+    assertThat(load()).isNotEqualTo(first);
+  }
+
+  /** Returns once the file system's clock, which may be coarse, has moved on. */
+  private void putLogBack() throws IOException {
+    Path log = Files.setLastModifiedTime(files.resolve("log.1"), FileTime.fromMillis(0));
+    Path clock = files.resolve("clock");
+    do {
+      Files.write(clock, new byte[1]);
+    } while (Files.getAttribute(clock, "unix:ctime").equals(Files.getAttribute(log, "unix:ctime")));
+  }
+
+  @Test
   void logThatWasEmptiedOrDeletedGivesANewId() throws IOException {
     Files.write(files.resolve("log.1"), new byte[0]);
     long emptied = load();
