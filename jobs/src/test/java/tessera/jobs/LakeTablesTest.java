@@ -190,6 +190,34 @@ class LakeTablesTest {
     assertThat(rank(latest, LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"delta-plain", "delta-plain/_delta_log", "delta-pl*"})
+  void outputThatHoldsAFileOfTheInputTableIsNotReplaced(String table) {
+    files.remove("delta-plain.all");
+    files.put("output/part-00000", "old\n".getBytes(UTF_8));
+    String[] options = {"--columns=url,outlinks.url", "--overwrite"};
+    assertThat(rank(table, options)).isNotEmpty();
+
+    // A shallow clone names its files so.
+    String part =
+        files.keySet().stream()
+            .filter(name -> name.startsWith("delta-plain/day=2027-01-01/part-00000-789c"))
+            .findFirst()
+            .orElseThrow();
+    files.put("output/part-00001.parquet", files.remove(part));
+    files.replaceAll(
+        (name, bytes) ->
+            name.startsWith("delta-plain/_delta_log/")
+                ? new String(bytes, UTF_8)
+                    .replace(
+                        part.substring("delta-plain/".length()),
+                        "file:/shared/output/part-00001.parquet")
+                    .getBytes(UTF_8)
+                : bytes);
+
+    assertThatThrownBy(() -> rank(table, options)).hasMessageContaining("would be replaced");
+  }
+
   /** Its files are the same whether or not the writer lived to tell the catalog. */
   @Test
   @Tag("known-bug")

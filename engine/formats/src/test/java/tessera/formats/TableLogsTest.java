@@ -31,6 +31,7 @@ import tessera.core.listing.FirstListing;
 import tessera.core.listing.InputListing;
 import tessera.core.listing.InputVolumes;
 import tessera.core.listing.ListedFiles;
+import tessera.core.listing.TablePins;
 import tessera.core.spi.FileStore;
 import tessera.core.step.Steps;
 import tessera.formats.local.LocalFileStore;
@@ -204,6 +205,25 @@ class TableLogsTest {
     rename("v2", "00001-b");
 
     assertThatThrownBy(() -> read(store)).hasMessageContaining("its catalog names");
+  }
+
+  @Test
+  void filesOfATableAreFoundWhereverTheyLieAndWhateverTheirFormat() throws IOException {
+    Table table = iceberg();
+    FileStore.Entry directory = store.describe(root.toString()).orElseThrow();
+    assertThat(TablePins.installed().filesOf(store, directory)).isEmpty();
+
+    append(table, "a");
+    DataFile added =
+        DataFiles.builder(table.spec())
+            .withPath("/elsewhere/part-00000.orc")
+            .withFileSizeInBytes(20)
+            .withRecordCount(1)
+            .build();
+    table.newAppend().appendFile(added).commit();
+
+    assertThat(TablePins.installed().filesOf(store, directory))
+        .containsExactlyInAnyOrder(root + "/a.parquet", added.location());
   }
 
   private Table iceberg() {

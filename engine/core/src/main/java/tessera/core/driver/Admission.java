@@ -7,13 +7,9 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.Column;
 import tessera.api.Input;
@@ -24,7 +20,6 @@ import tessera.api.PublishedInput;
 import tessera.core.health.Patience;
 import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
-import tessera.core.job.Glob;
 import tessera.core.job.Schemas;
 import tessera.core.kernel.InputProvider;
 import tessera.core.kernel.kept.Keeper;
@@ -126,6 +121,7 @@ public record Admission(Environment environment) {
       for (Output output : job.declaredOutput().stream().toList()) {
         awaitVolume(mounts -> spec.volumes().requireMounted(location, mounts), leader);
         claims.checkUsable(location, output.overwrite());
+        var _ = checkTables(job, request);
       }
       return new DriverMessage.Admitted(
           new JobMetadata.Submitted(spec, location, 0, serves, needs));
@@ -134,6 +130,7 @@ public record Admission(Environment environment) {
     String replaced = "";
     if (!location.isEmpty()) {
       awaitVolume(mounts -> spec.volumes().requireMounted(location, mounts), leader);
+      List<String> namesakes = checkTables(job, request);
       long seed = Partitioner.mix(spec.submission()) + Partitioner.mix(request.stamp());
       boolean overwrite = job.declaredOutput().orElseThrow().overwrite();
       Consumer<String> announce =
@@ -150,7 +147,8 @@ public record Admission(Environment environment) {
       // Under the claim, so that no other job can commit after this.
       replaced = overwrite ? OutputFiles.identify(environment.files(), location) : "";
       if (!replaced.isEmpty() && !request.input().saved()) {
-        refuseAliasedInput(job, new OutputDirectory(environment.files(), location, claim));
+        OverwriteCheck.refuseAliasedInput(
+            job, namesakes, new OutputDirectory(environment.files(), location, claim));
       }
     }
     if (!replaced.isEmpty()
@@ -179,6 +177,13 @@ public record Admission(Environment environment) {
         KeptInput.Need.of(job.allInputs()),
         writesOf(job),
         schemas);
+  }
+
+  private List<String> checkTables(Declarations job, DriverMessage.Admit request)
+      throws IOException {
+    return request.input().saved()
+        ? List.of()
+        : OverwriteCheck.checkTables(job, environment.files());
   }
 
   private Declarations runFormerJar(DriverMessage.Admit request, LeaderProxy leader) {
@@ -279,7 +284,7 @@ public record Admission(Environment environment) {
   }
 
   /** Whether the store has answered that a location cannot be used, and has not merely failed. */
-  private static boolean isWrongLocation(Exception thrown) {
+  static boolean isWrongLocation(Exception thrown) {
     return thrown instanceof FileAlreadyExistsException
         || Fault.of(thrown) instanceof Fault.Refused;
   }
@@ -315,7 +320,7 @@ public record Admission(Environment environment) {
           awaitVolume(
               mounts -> InputVolumes.requireMounted(spec.volumes(), location, mounts), leader);
         }
-        checkInput(input, location, job.declaredOutput(), files);
+        OverwriteCheck.checkInput(input, location, job.declaredOutput(), files);
       }
     }
     Optional<DatasetDirectory> checkpoints = DatasetDirectory.shared(files, spec);
@@ -409,108 +414,5 @@ public record Admission(Environment environment) {
         leader.scope.sleep(RETRY_DELAY);
       }
     }
-  }
-
-  private static void checkInput(
-      Input<?> input, String location, Optional<Output> output, FileStore files)
-      throws IOException {
-    if (location.startsWith("generated:")) {
-      return;
-    }
-    List<String> read =
-        whatIsRead(input, location, files).stream().map(FileStore.Entry::location).toList();
-    if (output.isPresent()
-        && !input.mayBeOutput()
-        && files.anyLiesIn(read, output.get().location())) {
-      throw wouldBeReplaced(location);
-    }
-  }
-
-  /** The files that are read at a location, and the directories that are searched for more. */
-  private static List<FileStore.Entry> whatIsRead(Input<?> input, String location, FileStore files)
-      throws IOException {
-    List<FileStore.Entry> matches = Glob.expand(files, location);
-    String first = matches.getFirst().location();
-    if (matches.size() == 1
-        && matches.getFirst().directory()
-        && input.manifestName().isPresent()
-        && exists(files, first.replaceFirst("/$", "") + "/" + input.manifestName().get())) {
-      return files.list(first).stream().filter(entry -> !entry.directory()).toList();
-    }
-    return matches;
-  }
-
-  /**
-   * One directory can have names that no store connects, through two connectors or a mount table.
-   * The job's claim has a unique name, so if that is seen among the input, they are one.
-   */
-  private static void refuseAliasedInput(Declarations job, OutputDirectory output)
-      throws IOException {
-    FileStore files = output.files();
-    Set<String> probed = new HashSet<>();
-    for (Input<?> input : job.allInputs()) {
-      for (String location : input.locations()) {
-        if (input.mayBeOutput()
-            || location.startsWith("generated:")
-            || haveOneName(location, output.location())) {
-          continue;
-        }
-        List<String> places =
-            whatIsRead(input, location, files).stream()
-                .flatMap(read -> placesOfClaim(read, output.staging()).stream())
-                .toList();
-        for (String place : places) {
-          if (probed.add(place) && exists(files, place)) {
-            files.delete(output.staging());
-            throw wouldBeReplaced(location);
-          }
-        }
-      }
-    }
-  }
-
-  /**
-   * Whether both are in one bucket or HDFS, named alike, where {@link FileStore#liesIn} is exact.
-   */
-  private static boolean haveOneName(String input, String output) {
-    Matcher store = Pattern.compile("(s3a?|hdfs)://[^/]*/").matcher(output);
-    return store.lookingAt() && input.startsWith(store.group());
-  }
-
-  /** Where the staging directory would be if the output held this input, or lay below it. */
-  private static List<String> placesOfClaim(FileStore.Entry input, String staging) {
-    List<String> names = List.of(staging.split("/+", -1)).reversed();
-    String below = "/" + names.getFirst();
-    if (!input.directory()) {
-      return List.of(input.location().replaceFirst("/[^/]*$", "") + below);
-    }
-    String directory = input.location().replaceFirst("/$", "");
-    List<String> places = new ArrayList<>(List.of(directory + below));
-    for (String name : names.subList(1, names.size() - 1)) {
-      // Hadoop takes no path with the colon of a host and port in it.
-      if (Glob.isHidden(name) || name.contains(":")) {
-        break;
-      }
-      below = "/" + name + below;
-      places.add(directory + below);
-    }
-    return places;
-  }
-
-  private static boolean exists(FileStore files, String location) throws IOException {
-    try {
-      return files.describe(location).isPresent();
-    } catch (IOException e) {
-      if (isWrongLocation(e)) {
-        return false;
-      }
-      throw e;
-    }
-  }
-
-  private static BadInputException wouldBeReplaced(String input) {
-    return new BadInputException(
-        input
-            + " lies in the output directory or holds it, so input would be replaced; choose another --output");
   }
 }

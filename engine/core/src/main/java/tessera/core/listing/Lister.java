@@ -26,9 +26,6 @@ public final class Lister extends ReadOnlyFiles {
   /** How far below an input's location its files may lie. */
   public static final int DEEPEST_DIRECTORY = 16;
 
-  /** A commit may delete a file of the log between its listing and its reading. */
-  private static final int PIN_ATTEMPTS = 3;
-
   /**
    * One location of an input table.
    *
@@ -111,7 +108,7 @@ public final class Lister extends ReadOnlyFiles {
       input.requireReadable();
     }
     for (int attempt = 0;
-        attempt < PIN_ATTEMPTS && !pins.containsKey(input.location());
+        attempt < TablePins.ATTEMPTS && !pins.containsKey(input.location());
         attempt++) {
       try {
         Optional<byte[]> pin = tables.pin(this, input);

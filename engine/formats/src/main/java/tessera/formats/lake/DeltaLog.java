@@ -111,6 +111,11 @@ public final class DeltaLog implements TableLog {
   }
 
   @Override
+  public List<String> locations(FileStore store, String table, String pin) throws IOException {
+    return plan(store, table, pin, Query.ALL).stream().map(File::location).toList();
+  }
+
+  @Override
   public boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
       throws IOException {
     Access access = new Access(store, new LogFiles(store, rootOf(table)));

@@ -5,6 +5,7 @@ import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -80,6 +81,12 @@ public final class IcebergLog implements TableLog {
       throws IOException {
     LogFiles files = new LogFiles(store, rootOf(table));
     return files.run(FORMAT, () -> new Version(files, rootOf(table), pin).plan(query));
+  }
+
+  @Override
+  public List<String> locations(FileStore store, String table, String pin) throws IOException {
+    LogFiles files = new LogFiles(store, rootOf(table));
+    return files.run(FORMAT, () -> new Version(files, rootOf(table), pin).locations());
   }
 
   @Override
@@ -172,6 +179,17 @@ public final class IcebergLog implements TableLog {
       return new Evaluator(spec.partitionType(), Projections.inclusive(spec).project(filter))
               .eval(file.partition())
           && new InclusiveMetricsEvaluator(table.schema(), filter).eval(file);
+    }
+
+    List<String> locations() throws IOException {
+      Set<String> all = new LinkedHashSet<>();
+      try (var tasks = table.newScan().planWith(inline).planFiles()) {
+        for (var task : tasks) {
+          all.add(access.locate(task.file().location()));
+          task.deletes().forEach(each -> all.add(access.locate(each.location())));
+        }
+      }
+      return List.copyOf(all);
     }
 
     boolean hasHad(Set<String> locations) throws IOException {

@@ -30,6 +30,14 @@ record PinnedTable(FileStore files, String location, Kind kind, String version) 
     public Optional<byte[]> pin(FileStore files, Entry input) throws IOException {
       return latest(files, input).map(table -> (table.kind + "\n" + table.version).getBytes(UTF_8));
     }
+
+    @Override
+    public List<String> filesOf(FileStore files, Entry input) throws IOException {
+      PinnedTable table = latest(files, input).orElse(null);
+      return table == null
+          ? List.of()
+          : table.kind.log().locations(files, table.location, table.version);
+    }
   }
 
   /** The table that an input names, if it does: as the job's listing fixed it, or else as it is. */

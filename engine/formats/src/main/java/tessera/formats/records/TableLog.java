@@ -31,6 +31,9 @@ public interface TableLog {
   /** The files of a pinned version. */
   List<File> plan(FileStore store, String table, String pin, Query query) throws IOException;
 
+  /** Where that version's files lie, also those that {@link #plan} would refuse to read. */
+  List<String> locations(FileStore store, String table, String pin) throws IOException;
+
   /** Whether that version, or an earlier one that the log still has, has exactly these files. */
   boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
       throws IOException;
