@@ -21,6 +21,7 @@ import tessera.api.TableRequest;
 import tessera.api.Tables;
 import tessera.core.worker.Departure;
 import tessera.protocol.Frames;
+import tessera.protocol.JobState;
 import tessera.protocol.Message;
 import tessera.protocol.Message.HandOver;
 import tessera.protocol.Reply;
@@ -208,6 +209,35 @@ class NoticeTest extends CountingCluster {
 
     cluster.addWorker();
     cluster.addWorker();
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @MethodSource("tenthsOfASecond")
+  void tableIsNotPublishedOntoWorkersThatMayEraseTheirDisks(int tenths) {
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")));
+    awaitRound(job, ROUNDS - 1);
+    List<Machine> leavers = List.copyOf(cluster.workers());
+    leavers.forEach(each -> each.disk().health().stall(5 * SECOND));
+    world.eventQueue().runFor(3 * SECOND / 2);
+    for (Machine leaver : leavers) {
+      cluster.giveNotice(
+          leaver,
+          Duration.ofMillis(3000 + 50L * tenths),
+          why -> {
+            exits.add(why);
+            leaver.kill();
+            if (why.handOver() != HandOver.PENDING) {
+              leaver.disk().erase();
+            }
+          });
+    }
+    await(() -> exits.size() == WORKERS);
+
+    leavers.forEach(cluster::start);
+
+    await(() -> job.state() == JobState.DONE);
     world.eventQueue().runFor(30 * SECOND);
     assertThat(copiesOfTable()).isEqualTo(3);
   }

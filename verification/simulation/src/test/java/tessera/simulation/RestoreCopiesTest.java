@@ -80,6 +80,25 @@ class RestoreCopiesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "counters"})
+  void workersThatWereReleasedMeanwhileHoldNoOnlyCopy(String name) {
+    Site site = new Site(8);
+    try (World world = site.world) {
+      world.eventQueue().runFor(20 * SECOND);
+      List<String> workers = site.cluster.workers().stream().map(site.cluster::nameOf).toList();
+      site.cluster.workers().forEach(each -> each.disk().health().stall(5 * SECOND));
+      for (String leaver : workers.subList(1, 8)) {
+        Request notice = new Request.GiveNotice(leaver);
+        world.eventQueue().after(2 * SECOND, () -> site.client.ask(notice, _ -> {}));
+      }
+
+      assertThat(restore(name, site).files())
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file.holders()).contains(workers.getFirst()));
+    }
+  }
+
   /** Returns the manifest that the site has recorded. */
   private Manifest restore(String name, Site site) {
     byte[] backup = backUp(name);

@@ -17,8 +17,9 @@ import tessera.protocol.Reply;
  * their files, because the {@link HealthLedger} says that they are leaving. Runs on the event loop.
  *
  * <p>Unlike a {@linkplain Drains drain}, notice cannot hold a worker: it goes when its grace ends.
- * So it is told whether that would take an only copy away. Nothing is recorded, and the worker
- * stays in the membership.
+ * So it is told whether that would take an only copy away. Once it has been told that it would not,
+ * it is <em>excused</em>, and no new file may rest on such workers alone. Nothing is recorded, and
+ * the worker stays in the membership.
  */
 final class Notices {
   private static final Logger LOG = LoggerFactory.getLogger(Notices.class);
@@ -47,6 +48,7 @@ final class Notices {
       }
     }
     lastHolders = leaving.isEmpty() ? Set.of() : store.lastHolders();
+    leaving.stream().filter(each -> !lastHolders.contains(each.name())).forEach(health::excuse);
     for (Member worker : store.dispensable(leaving)) {
       if (!lastHolders.contains(worker.name())
           && jobs.all().stream().noneMatch(job -> job.needs(worker))) {

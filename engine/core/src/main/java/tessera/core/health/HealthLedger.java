@@ -91,6 +91,7 @@ public final class HealthLedger {
     boolean drained;
     boolean released;
     boolean hasNotice;
+    boolean excused;
     Optional<Long> graceMillis = Optional.empty();
     boolean diskFails;
     boolean inEpoch;
@@ -222,6 +223,16 @@ public final class HealthLedger {
         failureDetector.workers().stream().filter(each -> each.name().equals(name)).findFirst();
     worker.ifPresent(found -> machine(found).hasNotice = true);
     return worker;
+  }
+
+  /** A worker with notice is about to be told that its disk is not needed. */
+  public void excuse(Member worker) {
+    machine(worker).excused = true;
+  }
+
+  /** Whether it may take its disk away unannounced, since a later verdict may not reach it. */
+  public boolean isExcused(Member worker) {
+    return find(worker).filter(machine -> machine.excused).isPresent();
   }
 
   /** How long a worker stays at most after its notice, if it has said so itself. */

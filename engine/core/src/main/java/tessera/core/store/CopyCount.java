@@ -81,6 +81,11 @@ final class CopyCount {
     return !unreadableDisks.contains(worker);
   }
 
+  /** Whether a new file on these workers would outlive those that have been excused. */
+  boolean outlivesExcused(List<Member> targets) {
+    return !targets.stream().allMatch(store.health::isExcused);
+  }
+
   /** Whether a new copy is likely to reach the worker's disk. */
   boolean isGoodTarget(Member worker) {
     return !store.health.shouldStorageAvoid(worker);
@@ -158,6 +163,10 @@ final class CopyCount {
     /** The readable copies that will be left once the workers that have given notice are gone. */
     int remaining(SavedFile file) {
       return readableWithout(store.health::isLeaving, file);
+    }
+
+    boolean restsOnExcused(SavedFile file) {
+      return readableWithout(store.health::isExcused, file) == 0;
     }
 
     /** Whether workers that stay could take over copies from holders that have given notice. */

@@ -500,6 +500,7 @@ final class CopyScheduler {
       return candidates.stream()
           .sorted(
               Comparator.comparing(store.health::isLeaving)
+                  .thenComparing(store.health::isExcused)
                   .thenComparing(each -> !full.contains(each.name()))
                   .thenComparingLong(each -> byGroup ? 0 : queueOf(each, queueKey).bytes())
                   .thenComparingLong(each -> Partitioner.mix(group + each.name().hashCode())))

@@ -464,7 +464,10 @@ public final class Dataset {
             .map(Member::name)
             .toList();
     CopyCount.Census census = repair.census();
-    return Stream.concat(recorded.stream(), recording.stream().flatMap(Optional::stream))
+    // What is pinned in a staged dataset may be recorded at any moment.
+    return (owner.isEmpty() && !dropped
+            ? pinned.values().stream()
+            : Stream.concat(recorded.stream(), recording.stream().flatMap(Optional::stream)))
         .flatMap(manifest -> manifest.files().stream())
         .filter(file -> !census.outlivesLeavers(file))
         .flatMap(

@@ -358,6 +358,7 @@ final class Repair implements CopyCount.Findings {
           possibleCopies,
           targets ->
               targets.size() >= Math.max(kept, targets.size() > sound ? least : enough)
+                  && store.copyCount.outlivesExcused(targets)
                   && spreadOf(targets) >= leastSpread
                   && targets.stream().filter(each -> !health.isLeaving(each)).count()
                       >= leastRemaining);

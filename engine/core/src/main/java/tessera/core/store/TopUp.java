@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.core.health.Patience;
 import tessera.core.store.CopyScheduler.Copy;
@@ -57,11 +58,16 @@ public final class TopUp {
   public Optional<List<Manifest.Relocation>> advance() {
     int wanted = needed.getAsInt();
     CopyCount.Census census = dataset.repair.census();
+    boolean onlyOnWorkers = !dataset.isRecomputable() && dataset.storeCopies.isEmpty();
+    Predicate<List<Member>> isEnough =
+        targets ->
+            targets.size() >= wanted
+                && (!onlyOnWorkers || store.copyCount.outlivesExcused(targets));
     for (SavedFile file : files) {
-      if (!census.isSafe(file, wanted) || needsRescue(file, census)) {
-        copies
-            .computeIfAbsent(file, this::newCopy)
-            .advance(store.staying(), wanted, targets -> targets.size() >= wanted);
+      if (!census.isSafe(file, wanted)
+          || needsRescue(file, census)
+          || (onlyOnWorkers && census.restsOnExcused(file))) {
+        copies.computeIfAbsent(file, this::newCopy).advance(store.staying(), wanted, isEnough);
       } else if (copies.containsKey(file)) {
         copies.remove(file).abandon();
       }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.core.store.CopyScheduler.Copy;
 import tessera.core.store.FileCopier.Place;
@@ -122,9 +123,12 @@ public final class Transfer {
   public void tick() {
     List<Member> candidates = store.staying();
     int wanted = copiesWanted();
+    Predicate<List<Member>> isEnough =
+        targets ->
+            targets.size() >= wanted && (!toDisks || store.copyCount.outlivesExcused(targets));
     int waiting = 0;
     for (int at = 0; at < copies.size() && waiting < LOOK_AHEAD; at++) {
-      copies.get(at).advance(candidates, wanted, targets -> targets.size() >= wanted);
+      copies.get(at).advance(candidates, wanted, isEnough);
       waiting += copies.get(at).isWaiting() ? 1 : 0;
     }
   }
