@@ -11,4 +11,4 @@ Going by versions alone would give up every commit in a copied directory (`new-f
 
 **Test.** `OutputDirectoryTest.inACopiedDirectoryAPartOfAnOldOnesLengthIsLeftAlone` and `whereverACommitStopsItReplacesNoPartThatIsCopiedThereAfterwards`, seen to fail without the fix; the case of this name, and `resume-in-a-moved-directory-replaces-a-copied-part`.
 
-**Cost.** 11 bytes a part in the marker, and a few reads at each commit. In those two situations the leader reads the old parts. If they have no checksums, as from Spark or 0.2.0, the commit is given up, or waits for them to be moved away. 0.2.0 takes the new marker for another program's.
+**Cost.** 11 bytes a part in the marker, and a few reads at each commit. In those two situations the leader reads the old parts. If they have no checksums, as in [a large output from Spark or 0.2.0](moved-directory-stops-a-commit-over-sparks-output.md), the commit is given up, or waits for them to be moved away. 0.2.0 takes the new marker for another program's.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -400,11 +402,32 @@ class OutputDirectoryTest {
     assertThat(commit.output.whyNotPublished()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void inACopiedDirectoryOldPartsOfAnotherProgramAreKnownToo(boolean begun) throws IOException {
+    Files.createFile(directory.resolve("_SUCCESS"));
+    Stopped commit = stopAndCopyDirectory(/* byTessera= */ false, begun);
+    commit.output.publish(commit.publication);
+    assertThat(commit.output.whyNotPublished()).isEmpty();
+  }
+
+  /** Passes only while its bug shows. */
+  @Test
+  @Tag("known-bug")
+  void inACopiedDirectoryALargeOutputOfAnotherProgramIsKnownToo() throws IOException {
+    try (var sparse = new RandomAccessFile(directory.resolve("part-00002").toFile(), "rw")) {
+      sparse.setLength(1L << 30);
+    }
+    Stopped commit = stopAndCopyDirectory(/* byTessera= */ false, /* begun= */ false);
+    assertThatThrownBy(() -> commit.output.publish(commit.publication))
+        .hasMessageContaining("was changed");
+  }
+
   private Stopped stopAndCopyDirectory(boolean byTessera, boolean begun) throws IOException {
     if (byTessera) {
       publish(claim(true), "part-00000", "part-00001");
     } else {
-      Files.write(directory.resolve("part-00001"), new byte[1]);
+      Files.writeString(directory.resolve("part-00001"), "s");
     }
     OutputDirectory output = claim(true);
     Publication publication = prepare(output, "part-00000", "part-00001");

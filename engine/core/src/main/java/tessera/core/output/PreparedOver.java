@@ -4,12 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.core.output.OutputFiles.SUCCESS;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.api.BadInputException;
 import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.encoding.Bytes;
@@ -27,17 +33,48 @@ import tessera.protocol.encoding.Bytes;
  * misses none.
  */
 record PreparedOver(OutputDirectory output, Publication publication) {
+  private static final Logger LOG = LoggerFactory.getLogger(PreparedOver.class);
   private static final String RECORDED = "_over-";
 
   /** Each line has the name of a staging directory, a slash, and a fingerprint. */
   private static final String EARLIER = "_earlier-";
 
+  /**
+   * The most that is read of an old output without checksums. One process reads it, and begins
+   * again after each fault, so a larger one could keep its job from ending.
+   */
+  private static final long MAX_READ_BYTES = 1L << 30;
+
+  /** Opening a file in a remote store costs about as much as reading this. */
+  private static final long OPEN_BYTES = 1 << 20;
+
   void record(List<FileStore.Entry> old, Optional<Marker> marker) throws IOException {
     if (publication.overwrite()) {
       List<String> lines = new ArrayList<>(old.stream().map(PreparedOver::fingerprint).toList());
-      marker.map(PreparedOver::checksumsOf).ifPresent(lines::addAll);
+      List<String> listed = marker.map(PreparedOver::checksumsOf).orElse(List.of());
+      lines.addAll(listed.isEmpty() ? readChecksums(old) : listed);
       files().write(recordFile(), encode(lines));
     }
+  }
+
+  /** A file that is left out is known by its version alone. */
+  private Collection<String> readChecksums(List<FileStore.Entry> old) throws IOException {
+    if (old.isEmpty()
+        || old.stream().mapToLong(file -> file.bytes() + OPEN_BYTES).sum() > MAX_READ_BYTES) {
+      return List.of();
+    }
+    Map<FileStore.Entry, String> checksums = new LinkedHashMap<>();
+    for (FileStore.Entry file : old) {
+      try {
+        Checksums.of(files(), file).ifPresent(sum -> checksums.put(file, Checksums.toHex(sum)));
+      } catch (IOException | UncheckedIOException | BadInputException e) {
+        // A damaged or private file can still be replaced.
+        LOG.debug("cannot read {}: {}", file.location(), e.toString());
+      }
+    }
+    // What was read may have been written since the listing, and is then somebody else's.
+    checksums.keySet().retainAll(Set.copyOf(files().list(output.location())));
+    return checksums.values();
   }
 
   /** To be called once that claim can no longer prepare, and before its files are removed. */
