@@ -10,7 +10,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
 - `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
-- On YARN, a queue's limit on lifetime, `yarn application -kill` or a ResourceManager without recovery deletes all saved data. Decommissioning every worker loses what has no store, if the queue has no room for any successor.
 - The dashboard was once seen to say that a starting worker has no part in its job.
 - A file whose lines all start with `#` is not recognised as CSV.
 - `graph load` of a job's own TSV misses an id such as `"#1"`. A `drain` that times out says that the cluster did not answer.

@@ -30,6 +30,20 @@ Workers are named after their machines. A name that followed the worker to anoth
 `down` refuses to delete published tables and unfinished jobs. Copying them to HDFS by itself would need a format and a restore for failed jobs' checkpoints too,
 and would still not cover `yarn application -kill`.
 
+## Outlasting the application
+
+A queue's limit on lifetime, a ResourceManager that restarts without recovery and `yarn application -kill` each end the application, and YARN then deletes every node's state.
+Saved files can be in a store on HDFS, but only the controllers' records can read them.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the records beside the application's directories, in the NodeManager's `usercache/USER` | Tried on a real YARN. The controller's 10 files outlasted a kill. They also outlasted `down`, which had no container left to delete them from, and a restart of the NodeManager deleted them all. So it leaks data on shared machines, and still loses it when YARN as a whole restarts. `up` would also have to learn to submit an ended cluster again |
+| Keep them elsewhere on the machines, as in `/var/tmp` | The same leak, in a place that no site has agreed to |
+| Keep them on HDFS | ZooKeeper's log needs a local disk. A copy that lags would serve old records as current. A metadata store that writes through to HDFS would do, and is a new feature |
+| **Refuse to start where YARN can end the application unasked, and give jobs a store** | Chosen. `--ephemeral` is for those who save nothing that matters |
+
+The NodeManagers' recovery is not demanded: restarting one is the loss of one disk, which a cluster survives. A kill cannot be refused, and stays a known issue.
+
 ## One worker on each machine
 
 YARN's placement constraints can express this, but are switched off on a ResourceManager by default. So the master blacklists each machine that has its share,

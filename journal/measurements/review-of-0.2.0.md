@@ -21,7 +21,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 11 | Damaged stripes go unnoticed | Fixed: [entry](../bugs/copies/damaged-stripes-pass-the-check-at-start.md), `StripesTest` |
 | 12 | A former leader's late delete on S3 | Fixed by refusing such a store: [entry](../bugs/stores/late-delete-on-a-store-without-conditions.md), `S3FilesTest.nothingIsOverwrittenInAStoreThatIgnoresExpiryToo`. Stores that forbid listing uploads, or copy very slowly, were not tried |
 | 13 | A job that a development build restored with another partitioner fails | Cannot be fixed. By reading, [the order of its updates was not saved](../decisions/stored-formats.md), so no conversion is right; it keeps its files |
-| 14 | YARN ends the application and deletes its data | Fixed for failing masters and a failed `up`: [entry](../bugs/controller-disks/yarn-ends-a-cluster-that-has-saved-data.md), `YarnIT`. Expired tokens were not run. A queue's limit on lifetime is open, with no test |
+| 14 | YARN ends the application and deletes its data | Fixed for failing masters and a failed `up`: [entry](../bugs/controller-disks/yarn-ends-a-cluster-that-has-saved-data.md), `YarnIT`. Expired tokens were not run. A queue's limit on lifetime [is refused](../bugs/controller-disks/yarn-ends-a-cluster-unasked.md), `LifetimeTest`. `yarn application -kill` is open: `YarnIT.recordsOutlastAKillOfTheApplication` |
 | 15 | A user's later file is replaced by a commit | Fixed: [entry](../bugs/output/later-file-is-replaced-by-a-commit.md), `OutputDirectoryTest.aLaterFileIsKeptBesideAnotherClaimsUnfinishedCommit` |
 | 16 | An Iceberg directory is read at a commit that its catalog never took | Open: `LakeTablesTest.aCommitThatNeverReachedTheCatalogIsNotRead`. By reading, [the proof](../decisions/pinned-tables.md#a-directory-without-its-catalog) holds: a healthy table has the same files |
 | 17 | A changed bit that no checksum covers | Open: `damaged-bit-without-checksum-goes-unnoticed`. By reading, the damaged file is a valid one of another graph, so refusing it would refuse all snappy without `.crc` |

@@ -10,7 +10,7 @@ After a year the containers' credentials expired, and they cannot be replaced.
 **Fix.** Failures count towards YARN's limit only within 1 ms, so never. `up` itself gives up on a master that keeps failing. It leaves the cluster running if that has saved something, or has answered once and cannot be asked now. It also says when a queue will end the application.
 Credentials last 20 years there unless `--valid-for` is given; they open only this cluster, and `down` deletes its authority.
 
-**What is left.** A queue's limit on lifetime, `yarn application -kill` and a ResourceManager without recovery still delete the data. YARN gives an application no local directory that outlasts it, so only a backup does.
+**What is left.** [Other ways in which YARN ends an application](yarn-ends-a-cluster-unasked.md).
 
 **Tests.** In `YarnIT`, `clusterOutlastsMastersThatFailOneAfterAnother` and `upThatFailsLeavesAClusterThatHasSavedSomething`, and `credentialsThatCannotBeReplacedLastForDecades`. None was run without the fix, and nothing tests the notice of a queue's limit.
 

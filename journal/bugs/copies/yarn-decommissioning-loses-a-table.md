@@ -15,4 +15,4 @@ A preempted worker gets a successor only if it still runs after 20 such calls. Y
 `WarningsTest.containerIsGivenBackThoughNoLeaderAnswers` demanded the second half of the cause. `containerIsKeptUntilALeaderSaysThatItHasHandedOver` replaces it.
 
 **Cost.** During the hand-over the application has more containers than workers. Without a leader, a decommissioning takes as long as YARN allows.
-If no worker stays and the queue has no room for even one successor, the data still goes when YARN's time is up.
+If no worker stays and the queue has no room for even one successor, [only a store helps](yarn-decommissioning-without-room-loses-a-table.md).

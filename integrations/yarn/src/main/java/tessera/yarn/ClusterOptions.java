@@ -104,6 +104,13 @@ public final class ClusterOptions {
       description = "Sent to the containers, for a cluster that outlives its delegation tokens.")
   String keytabFile = "";
 
+  @Option(
+      names = "--ephemeral",
+      description =
+          "For a cluster whose saved data may be lost. It gets no store on HDFS, and also starts"
+              + " where YARN can end it unasked.")
+  boolean ephemeral;
+
   // The two sizes, once they are checked.
   long workerMegabytes;
   long controllerMegabytes;

@@ -109,6 +109,11 @@ final class NewApplication {
         IntStream.range(0, hosts.size()).mapToObj(id -> hosts.get(id) + ":" + (port + id)).toList();
     ClusterDirectory cluster = ClusterDirectory.create(directory, addresses, "", validity);
     staging.create();
+    // YARN can take every worker away at once, and need not have room for a successor.
+    Optional<String> store = options.ephemeral ? Optional.empty() : staging.createStore();
+    if (store.isPresent()) {
+      cluster = cluster.withStore(store.get());
+    }
     stage(cluster, staging, validity);
     staging.save(spec);
 

@@ -6,12 +6,14 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -38,6 +40,7 @@ import org.apache.hadoop.yarn.api.records.URL;
  * archives/NAME.zip   unpacked by YARN as NAME/ in every container
  * spec.json           the {@link ClusterSpec}, written by "yarn up"
  * state.json          the {@link MasterState}, written by the application master
+ * store/              the default store of the cluster's jobs
  * stop                written by "yarn down"
  * </pre>
  */
@@ -46,6 +49,7 @@ final class StagingDirectory {
   private static final String SPEC = "spec.json";
   private static final String STATE = "state.json";
   private static final String STOP = "stop";
+  private static final String STORE = "store";
 
   static final Gson JSON = new Gson();
 
@@ -70,6 +74,21 @@ final class StagingDirectory {
     files.mkdirs(path, ownerOnly);
     // Again, since a default ACL of the parent can widen what mkdirs was asked for.
     files.setPermission(path, ownerOnly);
+  }
+
+  /**
+   * Makes a store, and returns its location. Empty unless this is on HDFS: the nodes may lack the
+   * means or the credentials to write elsewhere.
+   */
+  Optional<String> createStore() throws IOException {
+    Path store = new Path(path, STORE);
+    URI uri = store.toUri();
+    if (!List.of("hdfs", "viewfs").contains(uri.getScheme())) {
+      return Optional.empty();
+    }
+    files.mkdirs(store);
+    String authority = Objects.requireNonNullElse(uri.getAuthority(), "");
+    return Optional.of(uri.getScheme() + "://" + authority + uri.getPath());
   }
 
   void delete() throws IOException {

@@ -15,8 +15,6 @@ import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.yarn.api.records.ApplicationAttemptId;
 import org.apache.hadoop.yarn.api.records.ApplicationId;
 import org.apache.hadoop.yarn.api.records.ApplicationReport;
-import org.apache.hadoop.yarn.api.records.ApplicationTimeout;
-import org.apache.hadoop.yarn.api.records.ApplicationTimeoutType;
 import org.apache.hadoop.yarn.api.records.YarnApplicationState;
 import org.apache.hadoop.yarn.client.api.YarnClient;
 import org.apache.hadoop.yarn.conf.YarnConfiguration;
@@ -100,6 +98,9 @@ public final class YarnCluster implements AutoCloseable {
    * saved something.
    */
   public Status start(Duration validity, Duration timeout) throws IOException {
+    if (!options.ephemeral) {
+      Lifetime.requireRecovery(site.settings());
+    }
     requireNoCluster();
     try {
       NewApplication fresh = new NewApplication(site, yarn, options, progress);
@@ -110,6 +111,10 @@ public final class YarnCluster implements AutoCloseable {
       try {
         fresh.submit(directory, staging, validity);
         progress.accept("Submitted " + application.id() + ".");
+        if (!options.ephemeral) {
+          // Submitting waits until the queue has accepted it, and so has set its lifetime.
+          Lifetime.requireUnlimited(requireRunning(application));
+        }
         return awaitNodes(application, timeout);
       } catch (IOException | YarnException | RuntimeException e) {
         abandon(application, e);
@@ -305,9 +310,7 @@ public final class YarnCluster implements AutoCloseable {
   }
 
   private void sayWhenItExpires(ApplicationReport report) {
-    Optional.ofNullable(report.getApplicationTimeouts().get(ApplicationTimeoutType.LIFETIME))
-        .filter(lifetime -> lifetime.getRemainingTime() >= 0)
-        .map(ApplicationTimeout::getExpiryTime)
+    Lifetime.endOf(report)
         .map("This queue ends the application at %s, and deletes all that it has saved."::formatted)
         .ifPresent(progress);
   }

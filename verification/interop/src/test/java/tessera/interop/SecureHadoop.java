@@ -79,6 +79,11 @@ final class SecureHadoop implements AutoCloseable {
     administer("yarn.client.cli.RMAdminCLI", "-refreshNodes", "-g", "3600", "-server");
   }
 
+  /** As {@code yarn application -kill} does. */
+  void kill(String application) {
+    administer("yarn.client.cli.ApplicationCLI", "application", "-kill", application);
+  }
+
   /** Kills the first NameNode, and has the second take over. */
   void failOver() throws IOException {
     long pid = Long.parseLong(Files.readString(home.resolve("nn0/pid")).strip());

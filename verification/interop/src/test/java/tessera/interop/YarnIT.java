@@ -18,6 +18,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
@@ -148,6 +149,13 @@ class YarnIT {
     assertThat(Machine.run(top)).isEqualTo(rows);
   }
 
+  @Test
+  @Order(4)
+  void whatIsSavedIsAlsoOnHdfsByDefault() {
+    assertThat(client.defaultStore()).startsWith("hdfs://site/user/alice/.tessera/application_");
+    assertThat(hadoop.shell("-ls", "-R", client.defaultStore())).containsPattern("(?m)^-rw");
+  }
+
   /** The site allows two attempts, as Hadoop does by default. */
   @Test
   @Order(5)
@@ -234,6 +242,22 @@ class YarnIT {
       await().until(() -> latest.status().workers().isEmpty());
     }
     await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("given back"));
+  }
+
+  /** Passes only while its bug shows. */
+  @Test
+  @Order(10)
+  @Tag("known-bug")
+  void recordsOutlastAKillOfTheApplication() throws Exception {
+    Path records;
+    try (ProtocolClient latest = ProtocolClient.connect(cluster)) {
+      records = Path.of(latest.status().controllers().getFirst().stateDirectory());
+    }
+    assertThat(records).isNotEmptyDirectory();
+
+    hadoop.kill(Machine.run(tessera("yarn status %s", cluster)).split(" ", 2)[0]);
+
+    await().untilAsserted(() -> assertThat(records).doesNotExist());
   }
 
   private static Stream<ProcessHandle> master() throws IOException {
