@@ -113,6 +113,21 @@ class LeaderConnectionTest {
   }
 
   @Test
+  void drainThatTimesOutBlamesTheClusterOnlyIfThatHasFallenSilent() {
+    Request drain = new Request.Drain("worker");
+    cluster.leads("a", _ -> Optional.of(new Reply.Busy()));
+    CompletableFuture<Reply> waiting = leader.ask(drain, TIMEOUT, null);
+    CompletableFuture<Reply> unanswered = leader.ask(drain, TIMEOUT.multipliedBy(2), null);
+    cluster.advance(TIMEOUT.plusSeconds(1));
+    cluster.pause("a");
+    cluster.advance(TIMEOUT);
+
+    assertThat(reason(waiting)).isEqualTo(Reason.OUTCOME_UNKNOWN);
+    assertThat(waiting.exceptionNow()).hasMessageStartingWith("the leader had not finished");
+    assertThat(unanswered.exceptionNow()).hasMessageStartingWith("the cluster did not answer");
+  }
+
+  @Test
   void aRequestThatFoundNoLeaderIsKnownToHaveChangedNothing() {
     cluster.standsBy("a");
     cluster.pause("b");
