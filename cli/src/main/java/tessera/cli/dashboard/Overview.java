@@ -80,11 +80,14 @@ final class Overview {
   private static Json worker(Status.Worker worker, long job) {
     Json json = StatusJson.worker(worker);
     JobProgress share = share(worker, job).orElse(null);
-    if (share == null || share.tableBytes().isEmpty()) {
+    if (share == null) {
       return json;
     }
-    return json.put("activity", StatusText.describe(share.activity()))
-        .put("compute", mean(share, Timing::computeMicros) / 1e6)
+    json.put("activity", StatusText.describe(share.activity()));
+    if (share.tableBytes().isEmpty()) {
+      return json;
+    }
+    return json.put("compute", mean(share, Timing::computeMicros) / 1e6)
         .put("exchange", mean(share, Timing::exchangeMicros) / 1e6)
         .put("received", (long) mean(share, Timing::bytesReceived))
         .put("memory", share.tableBytes().values().stream().mapToLong(Long::longValue).sum());

@@ -80,6 +80,15 @@ class PageTest {
         .contains("no part in this job");
   }
 
+  @Test
+  void workerThatHasNoTablesYetHasAPartInItsJob() {
+    cluster.restartFirstWorker();
+    browser.awaitText("workers", "worker-0 has a slow disk");
+    assertThat(browser.evaluate("document.querySelector('.heat div').title").asText())
+        .startsWith("worker-0 ")
+        .doesNotContain("no part in this job");
+  }
+
   private String links() {
     return browser
         .evaluate("[...document.querySelectorAll('#trouble a')].map(link => link.href).join()")

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.protocol.Activity;
@@ -30,7 +31,7 @@ final class ThousandWorkers implements ClusterSource {
   static final String MARKUP = "<img src=x onerror=alert(1)>";
 
   private final List<Event> events = new ArrayList<>();
-  private final List<Status.Worker> workers = new ArrayList<>();
+  private final List<Status.Worker> workers = new CopyOnWriteArrayList<>();
   private final SplittableRandom random = new SplittableRandom(1);
   private double at;
 
@@ -150,6 +151,39 @@ final class ThousandWorkers implements ClusterSource {
   @Override
   public boolean isVoting() {
     return true;
+  }
+
+  /** It has yet to make its tables. It is also slow, which shows when the page has caught up. */
+  void restartFirstWorker() {
+    Status.Worker old = workers.getFirst();
+    var progress =
+        new Message.JobProgress(
+            1,
+            2,
+            0,
+            Activity.NONE,
+            List.of(),
+            Health.UNKNOWN,
+            Map.of(),
+            0,
+            List.of(),
+            List.of(),
+            "",
+            0,
+            Optional.empty());
+    workers.set(
+        0,
+        new Status.Worker(
+            old.member(),
+            old.identity(),
+            1,
+            Processes.NONE,
+            "/",
+            4,
+            "",
+            "disk",
+            "",
+            List.of(progress)));
   }
 
   private void add(String kind, double seconds, Field... fields) {

@@ -27,13 +27,18 @@ function remark(worker) {
   return [worker.excluded, worker.slow && `has a slow ${worker.slow}`].filter(Boolean).join('; ');
 }
 
-function tooltip(worker) {
+// A worker that is starting has no figures, and the job may wait for it before it has reported at all.
+function doing(worker, late) {
+  return worker.activity ?? (late.has(worker.id) ? 'not heard from' : UNUSED);
+}
+
+function tooltip(worker, late) {
   const figures = Object.entries(MEASURES).filter(([name]) => name in worker);
   return [
     `${worker.id} at ${worker.address} ${worker.rack}`,
     `${worker.partitions} partitions`,
     remark(worker),
-    worker.activity ?? UNUSED,
+    doing(worker, late),
     ...figures.map(([name, format]) => `${name} ${format(worker[name])}`)].filter(Boolean).join('\n');
 }
 
@@ -41,8 +46,8 @@ function cell(worker, top, named, late) {
   const value = worker.excluded ? undefined : worker[measure];
   const style = value === undefined ? {} : { background: shade(value / top), color: value / top > 0.42 ? '#fff' : '#1c2330' };
   const marks = [worker.excluded && 'excluded', worker.lost && 'lost', worker.slow && 'slow', late.has(worker.id) && 'awaited'].filter(Boolean).join(' ');
-  const figure = value !== undefined ? MEASURES[measure](value) : remark(worker) || UNUSED;
-  return html('div', { class: marks, style, title: tooltip(worker) }, named && [worker.id, html('b', {}, figure)]);
+  const figure = value !== undefined ? MEASURES[measure](value) : remark(worker) || doing(worker, late);
+  return html('div', { class: marks, style, title: tooltip(worker, late) }, named && [worker.id, html('b', {}, figure)]);
 }
 
 export function showWorkers(answering, lost, awaited) {
