@@ -31,4 +31,4 @@ Instead the job sees the cluster's version plus an offset, which a restore sets 
 
 ## What is left
 
-A field cannot be added to a saved record. A codec written by hand, or the functions given to `as`, cannot be checked.
+A field cannot be added to a saved record. A codec written by hand cannot be checked, so it [needs `--unchecked`](../bugs/model/restore-jar-with-other-codec-swaps-values.md). The functions given to `as` are trusted, like any other code that gives a saved number its meaning.

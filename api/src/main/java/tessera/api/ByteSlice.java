@@ -2,6 +2,7 @@ package tessera.api;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
+import tessera.internal.Schema;
 import tessera.internal.Varints;
 
 /**
@@ -11,7 +12,7 @@ import tessera.internal.Varints;
 public final class ByteSlice {
   /** The same encoding as {@link Codec#BYTES}. */
   public static final Codec<ByteSlice> CODEC =
-      Codec.of(
+      new Schema.BuiltIn<>(
           (slice, out) -> {
             Varints.write(slice.length, out);
             out.write(slice.array, slice.offset, slice.length);

@@ -12,6 +12,7 @@ import tessera.api.TableRequest.Get;
 import tessera.api.TableRequest.NamedId;
 import tessera.api.TableRequest.StampedId;
 import tessera.api.TableRequest.Update;
+import tessera.internal.Schema;
 
 /**
  * Opens a table of longs to {@code tessera table get} and {@code tessera table update}, whenever
@@ -29,7 +30,7 @@ public final class ServedTable {
   private static final int STAMPED_IDS = 1 << 18;
 
   private static final Codec<StampedId> STAMPED =
-      Codec.of(
+      new Schema.BuiltIn<>(
           (id, out) -> {
             out.writeLong(id.stamp());
             out.writeLong(id.nonce());

@@ -1,5 +1,8 @@
 package tessera.internal;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +64,22 @@ public record Schema(Map<String, Part> parts) {
   /** Is shown each part of a codec that is being built, and decides the order of its names. */
   public interface Layout {
     List<String> arrange(String path, Part declared);
+
+    /** Is also told of each part that the job's own code writes and reads. */
+    default void foundOpaque(String path) {}
+  }
+
+  /** One of Tessera's own codecs that is written by hand. No job's jar can change it. */
+  public record BuiltIn<T>(Codec.Writer<T> writer, Codec.Reader<T> reader) implements Codec<T> {
+    @Override
+    public void write(T value, DataOutput out) throws IOException {
+      writer.write(value, out);
+    }
+
+    @Override
+    public T read(DataInput in) throws IOException {
+      return reader.read(in);
+    }
   }
 
   /** A codec that is made of parts, and can be made again with their names in another order. */
@@ -74,7 +93,30 @@ public record Schema(Map<String, Part> parts) {
       return composite.rebuild(path, layout);
     }
     layout.arrange(path, new Part(CONSTANTS.getOrDefault(codec, HAND_WRITTEN), List.of()));
+    if (!CONSTANTS.containsKey(codec) && !(codec instanceof BuiltIn)) {
+      layout.foundOpaque(path);
+    }
     return codec;
+  }
+
+  /** Whether only the job's code knows how some part of a value is laid out. */
+  public static boolean isOpaque(Codec<?> codec) {
+    List<String> opaque = new ArrayList<>();
+    rebuild(
+        codec,
+        ROOT,
+        new Layout() {
+          @Override
+          public List<String> arrange(String path, Part declared) {
+            return declared.names;
+          }
+
+          @Override
+          public void foundOpaque(String path) {
+            opaque.add(path);
+          }
+        });
+    return !opaque.isEmpty();
   }
 
   /** Of a codec as it was declared. */
@@ -90,9 +132,9 @@ public record Schema(Map<String, Part> parts) {
     return new Schema(parts);
   }
 
-  /** Whether the order of some names decides what the bytes mean. */
-  public boolean hasNames() {
-    return parts.values().stream().anyMatch(part -> part.names.size() > 1);
+  /** Whether it says nothing about the bytes of some part. */
+  public boolean hasPartByHand() {
+    return parts.values().stream().anyMatch(part -> part.kind.equals(HAND_WRITTEN));
   }
 
   /**

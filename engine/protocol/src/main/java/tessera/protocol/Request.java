@@ -407,6 +407,7 @@ public sealed interface Request {
    * @param overwrite whether it may replace a published table
    * @param formerJar the digest of the jar that saved the job, if another replaces it and the
    *     backup does not say what it declared
+   * @param checksNewJar whether another jar replaces the backup's, and nobody vouches for it
    * @param unchecked whether the user vouches for codecs that differ from the saved ones
    * @param store where a table or a graph is to be copied, or empty. A job has its own
    * @param volumes what the client sees on the way to that
@@ -419,12 +420,24 @@ public sealed interface Request {
       byte[] backup,
       boolean overwrite,
       Optional<byte[]> formerJar,
+      boolean checksNewJar,
       boolean unchecked,
       String store,
       Volumes volumes)
       implements OfBackups {
     public Restore(long id, String name, String location, byte[] backup, boolean overwrite) {
-      this(id, name, location, 0, backup, overwrite, Optional.empty(), false, "", Volumes.NONE);
+      this(
+          id,
+          name,
+          location,
+          0,
+          backup,
+          overwrite,
+          Optional.empty(),
+          false,
+          false,
+          "",
+          Volumes.NONE);
     }
   }
 

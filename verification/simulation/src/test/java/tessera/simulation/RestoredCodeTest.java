@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.Job;
@@ -96,6 +98,43 @@ class RestoredCodeTest extends ServingCluster {
         .hasMessageContainingAll("BAD_INPUT", "had [fetches, due], and now has [fetches, next]");
     restore("job", "copy", RENAMED, true);
     checkPages("copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void codecThatIsWrittenByHandNeedsTheUsersWordForAnotherJar(boolean onlyInLoop) {
+    Codec<Page> byHand =
+        Codec.of(
+            (page, out) -> {
+              out.writeLong(page.fetches());
+              out.writeLong(page.due());
+            },
+            in -> new First(in.readLong(), in.readLong()));
+    Job job =
+        onlyInLoop
+            ? (tables, _) -> {
+              serveLongs(tables, (_, key) -> key);
+              return controller ->
+                  controller.loop(
+                      byHand,
+                      new First(1, 2),
+                      _ -> true,
+                      state -> {
+                        controller.serve();
+                        return state;
+                      });
+            }
+            : pages(byHand, First::new, false);
+    serve(job);
+    checkPages("job");
+    backUp("job");
+
+    assertThatThrownBy(() -> restore("job", "copy", job, false))
+        .hasMessageContainingAll("BAD_INPUT", "by hand", "--unchecked");
+    restore("job", "copy", job, true);
+    checkPages("copy");
+    restore("job", "same-jar", Optional.empty(), false, backup -> backup);
+    checkPages("same-jar");
   }
 
   @Test
@@ -218,7 +257,11 @@ class RestoredCodeTest extends ServingCluster {
   /** Key k has k fetches, wherever a record is saved. The answer is -1 if any of those disagree. */
   private static <P extends Page> Job pages(
       Class<P> type, BiFunction<Long, Long, P> make, boolean loops) {
-    Codec<P> codec = Codec.ofRecord(type);
+    return pages(Codec.ofRecord(type), make, loops);
+  }
+
+  private static <P extends Page> Job pages(
+      Codec<P> codec, BiFunction<Long, Long, P> make, boolean loops) {
     return (tables, _) -> {
       var pages = tables.objects("pages", codec, Codec.listOf(codec), (one, _) -> one);
       var latest = tables.aggregate("latest", codec, (one, _) -> one);

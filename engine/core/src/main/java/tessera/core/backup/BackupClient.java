@@ -204,7 +204,8 @@ public record BackupClient(
   public void restoreTable(long id, String name, BackupDirectory.Stored stored, boolean overwrite)
       throws IOException {
     PublishedInput.requireValidName(name);
-    new Poller(id, restore(id, name, stored, overwrite, Optional.empty(), false), () -> {}).await();
+    new Poller(id, restore(id, name, stored, overwrite, Optional.empty(), false, false), () -> {})
+        .await();
   }
 
   /** Returns once the job is recorded with its checkpoint. It then outlives this client. */
@@ -232,10 +233,8 @@ public record BackupClient(
         !Arrays.equals(old.jar(), spec.jar())
             && stored.backup().data().isPresent()
             && !settings.unchecked;
-    if (mustCompare
-        && History.decode(stored.backup().manifest().history()).hasStateWithoutSchema()) {
-      throw RestoreCheck.unknown(
-          "no jar can say how the state of its loop was encoded. Restore it without --jar, and back that job up");
+    if (mustCompare) {
+      RestoreCheck.requireComparable(History.decode(stored.backup().manifest().history()));
     }
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(directory.files(), spec);
     if (shared.isPresent()) {
@@ -257,7 +256,10 @@ public record BackupClient(
                 .filter(each -> each.jar().length > 0)
                 .ifPresentOrElse(
                     each -> uploadBoth(id, spec, each), () -> JarPart.upload(spec, session::ask));
-    new Poller(id, restore(id, name, changed, false, formerJar, settings.unchecked), upload)
+    new Poller(
+            id,
+            restore(id, name, changed, false, formerJar, mustCompare, settings.unchecked),
+            upload)
         .await();
   }
 
@@ -311,6 +313,7 @@ public record BackupClient(
       BackupDirectory.Stored stored,
       boolean overwrite,
       Optional<byte[]> formerJar,
+      boolean checksNewJar,
       boolean unchecked)
       throws IOException {
     byte[] backup = Wire.encode(BackupContents.class, stored.backup());
@@ -328,7 +331,17 @@ public record BackupClient(
       byte[] rest = Arrays.copyOfRange(backup, offset, backup.length);
       return session.ask(
           new Request.Restore(
-              id, name, location, offset, rest, overwrite, formerJar, unchecked, store, volumes));
+              id,
+              name,
+              location,
+              offset,
+              rest,
+              overwrite,
+              formerJar,
+              checksNewJar,
+              unchecked,
+              store,
+              volumes));
     };
   }
 

@@ -287,6 +287,7 @@ final class Restore extends BackupOperation {
             backup.outline(),
             job.schemas().filter(_ -> backup.data().isPresent()),
             request.formerJar(),
+            request.checksNewJar(),
             request.unchecked(),
             job.replacedOutput());
     submissions.submit(

@@ -117,6 +117,7 @@ public final class DriverMessage {
    * What a restored job had declared, as far as its backup says. All is empty if nothing was saved.
    *
    * @param formerJar the digest of a jar that is being replaced, if the backup has no schemas
+   * @param checksNewJar whether another jar replaces the backup's, and nobody vouches for it
    * @param unchecked whether the user vouches for codecs that differ
    * @param replacedOutput identifies the only output that it may overwrite
    */
@@ -124,6 +125,7 @@ public final class DriverMessage {
       Optional<Outline> outline,
       Optional<Schemas> schemas,
       Optional<byte[]> formerJar,
+      boolean checksNewJar,
       boolean unchecked,
       String replacedOutput) {}
 

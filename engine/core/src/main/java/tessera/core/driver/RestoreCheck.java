@@ -3,6 +3,7 @@ package tessera.core.driver;
 import java.util.Optional;
 import java.util.function.Supplier;
 import tessera.api.BadInputException;
+import tessera.core.driver.program.History;
 import tessera.core.job.Declarations;
 import tessera.core.job.Outline;
 import tessera.core.job.Schemas;
@@ -28,10 +29,9 @@ public final class RestoreCheck {
     Optional<Outline> savedOutline = backup.outline();
     Optional<Schemas> saved = backup.schemas();
     if (backup.formerJar().isPresent()) {
-      Optional<Declarations> former =
-          run(formerJar, savedOutline.isEmpty() || declared.haveNames());
-      savedOutline = savedOutline.or(() -> former.map(Outline::of));
-      saved = former.map(Schemas::of).or(backup::schemas);
+      Declarations former = run(formerJar);
+      savedOutline = savedOutline.or(() -> Optional.of(Outline.of(former)));
+      saved = Optional.of(Schemas.of(former));
     }
     refuse(
         savedOutline.flatMap(outline::whyNotFitting),
@@ -39,20 +39,32 @@ public final class RestoreCheck {
     refuse(
         saved.filter(_ -> !backup.unchecked()).flatMap(declared::whyNotReading),
         "Fields may move, but must keep their names and types. If the saved bytes mean the same in the new order, add --unchecked");
+    Optional<String> opaque =
+        saved.filter(_ -> backup.checksNewJar()).flatMap(each -> each.firstOpaqueIn(job));
+    if (opaque.isPresent()) {
+      throw byHand(opaque.get());
+    }
     return saved.map(declared::inOrderOf).orElse(declared);
   }
 
-  /** A jar that fails is refused only if tables or fields could otherwise swap unseen. */
-  private static Optional<Declarations> run(Supplier<Declarations> formerJar, boolean couldSwap) {
+  /** For another jar than the backup's. No jar declares the codec of a loop's state. */
+  public static void requireComparable(History history) {
+    if (history.hasStateWithoutSchema()) {
+      throw unknown(
+          "no jar can say how the state of its loop was encoded. Restore it without --jar, and back that job up");
+    }
+    if (history.hasStateByHand()) {
+      throw byHand("its loop's state");
+    }
+  }
+
+  private static Declarations run(Supplier<Declarations> formerJar) {
     try {
-      return Optional.of(formerJar.get());
+      return formerJar.get();
     } catch (Aborted e) {
       throw e;
     } catch (Exception | Error e) {
-      if (couldSwap) {
-        throw unknown("its own jar fails (" + e + ")");
-      }
-      return Optional.empty();
+      throw unknown("its own jar fails (" + e + ")");
     }
   }
 
@@ -60,8 +72,16 @@ public final class RestoreCheck {
   public static BadInputException unknown(String why) {
     return new BadInputException(
         ("the backup does not say what its job declared, and %s. If the new jar has its tables,"
-                + " aggregates and records' fields in the old order, add --unchecked")
+                + " aggregates and records' fields in the old order, with the same codecs, add --unchecked")
             .formatted(why));
+  }
+
+  /** The refusal of a jar whose codec for this use cannot be compared with the old one. */
+  private static BadInputException byHand(String use) {
+    return new BadInputException(
+        ("the codec of %s is written by hand, so nothing shows that the new jar reads what the old"
+                + " one wrote. If it does, and no table or field has moved, add --unchecked")
+            .formatted(use));
   }
 
   private static void refuse(Optional<String> misfit, String advice) {

@@ -24,18 +24,24 @@ public record Schemas(Map<String, Schema> byUse) {
   /** As the job declares them. */
   public static Schemas of(Declarations job) {
     Map<String, Schema> all = new TreeMap<>();
+    codecsOf(job).forEach((use, codec) -> all.put(use, Schema.of(codec)));
+    return new Schemas(all);
+  }
+
+  private static Map<String, Codec<?>> codecsOf(Declarations job) {
+    Map<String, Codec<?>> all = new TreeMap<>();
     for (Table table : job.allTables()) {
       if (table instanceof ObjectTable<?, ?> objects) {
-        all.put(keysOf(table.name()), Schema.of(objects.keyCodec()));
-        all.put(valuesOf(table.name()), Schema.of(objects.valueCodec()));
+        all.put(keysOf(table.name()), objects.keyCodec());
+        all.put(valuesOf(table.name()), objects.valueCodec());
       } else if (table instanceof State<?> state) {
-        all.put(valuesOf(table.name()), Schema.of(state.codec()));
+        all.put(valuesOf(table.name()), state.codec());
       }
     }
-    job.allAggregates().forEach(each -> all.put(aggregate(each.index()), Schema.of(each.codec())));
-    job.allShared().forEach(each -> all.put(shared(each.index()), Schema.of(each.codec())));
-    job.allKernels().forEach(each -> all.put(argumentOf(each.name()), Schema.of(each.argument())));
-    return new Schemas(all);
+    job.allAggregates().forEach(each -> all.put(aggregate(each.index()), each.codec()));
+    job.allShared().forEach(each -> all.put(shared(each.index()), each.codec()));
+    job.allKernels().forEach(each -> all.put(argumentOf(each.name()), each.argument()));
+    return all;
   }
 
   static String keysOf(String table) {
@@ -59,10 +65,13 @@ public record Schemas(Map<String, Schema> byUse) {
     return ARGUMENT + kernel;
   }
 
-  /** Whether a change of the code could change what the bytes mean, and leave them readable. */
-  public boolean haveNames() {
-    return byUse.entrySet().stream()
-        .anyMatch(each -> !each.getKey().startsWith(ARGUMENT) && each.getValue().hasNames());
+  /** The first of these uses whose bytes the job reads with a codec that it has written by hand. */
+  public Optional<String> firstOpaqueIn(Declarations job) {
+    return codecsOf(job).entrySet().stream()
+        .filter(each -> !each.getKey().startsWith(ARGUMENT) && byUse.containsKey(each.getKey()))
+        .filter(each -> Schema.isOpaque(each.getValue()))
+        .map(Map.Entry::getKey)
+        .findFirst();
   }
 
   /**

@@ -193,6 +193,15 @@ public final class History {
                     && looped.schema.isEmpty());
   }
 
+  /** Whether it holds a loop's state whose codec is written by hand. */
+  public boolean hasStateByHand() {
+    return entries().stream()
+        .anyMatch(
+            entry ->
+                Wire.decode(Entry.class, entry) instanceof Looped looped
+                    && looped.schema.filter(Schema::hasPartByHand).isPresent());
+  }
+
   /** Encoded, and oldest first. */
   public Deque<byte[]> entries() {
     return entriesFrom(0);
