@@ -6,13 +6,10 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 ## Limits of fixes, with no test
 
-- `restore --jar` [cannot check codecs that are written by hand](decisions/schemas.md).
 - If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
-- `restore --jar` cannot check plain codecs if the backup has no schemas and its own jar fails.
 - If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
-- The dashboard was once seen to say that a starting worker has no part in its job.
 - A file whose lines all start with `#` is not recognised as CSV.
-- `graph load` of a job's own TSV misses an id such as `"#1"`. A `drain` that times out says that the cluster did not answer.
+- `graph load` of a job's own TSV misses an id such as `"#1"`.
 
 ## Other leads
 
@@ -25,7 +22,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
 - A restore whose leader lacks a mount waits for up to 150 s, whatever its `--timeout`; `ServingStateTest.restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn` demands that. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - **Seen once each, on a busy machine:** a job was refused although only one of four workers could not look up its NameNode; six further runs held. With heaps of 98 MB, a load with 7M hosts and `--internal-weight` ran out of memory.
-- `ApiException`, `PlanCommand`, `Admitting` and `TextFormat` still match the text of errors. None of them decides a job's fate.
 
 ## Progress
 

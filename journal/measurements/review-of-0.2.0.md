@@ -123,7 +123,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 113 | A failed job loses its checkpoint after 50 others | Fixed for Python's reads: [entry](../bugs/clients/reads-push-failed-jobs-out-of-the-history.md). The limit stays, and costs only work that can be done again |
 | 114 | Rival clusters on NFS with caching | No time: no NFS was set up |
 | 115 | TSV output does not read back | Fixed: [entry](../bugs/input/tsv-output-loses-lines-when-read-back.md), `AmbiguousTextTest`. An empty field still reads as null |
-| 116 | A starting worker exits with 143 without coreutils 8.31 | No bug, by reading: it has no work yet, and the manual says so |
+| 116 | A starting worker exits with 143 without coreutils 8.31 | No bug: it has no work yet, and the manual says so. With that coreutils, of 60 signals from 0 to 1,500 ms after the start, only those at 0 and 1 ms killed it, before a shell can set a trap |
 | 117 | AWS, Docker, Helm, systemd and others never ran | No time. None of them was run |
 | 118 | Four lost workers can cost a batch job its checkpoint | No bug: two are promised without a store, and the answer stays right (`StripesTest.aThirdLostDiskCostsTheCheckpointButNotTheAnswer`) |
 | 119 | `cluster up` makes one controller | Fixed: [entry](../bugs/controller-disks/cluster-up-loses-tables-with-one-disk.md), `ClusterUpIT` |

@@ -11,4 +11,4 @@ A staging directory that is not on HDFS gets none, since the nodes may be unable
 
 **Test.** The case of this name, seen to fail without the fix, and `YarnIT.whatIsSavedIsAlsoOnHdfsByDefault`. The earlier case now gives `--ephemeral`, so that it still depends on the hand-over.
 
-**Cost.** Updates, tables and graphs wait for HDFS, and so stop when delegation tokens expire. Saved files and built partitions count towards the user's quota. LATENCY
+**Cost.** Updates, tables and graphs wait for HDFS, and so stop when delegation tokens expire. Saved files and built partitions count towards the user's quota. On one busy machine a small PageRank with `--publish` took 6.0 s in place of 3.6, in single runs. A frontier's latency was not measured.
