@@ -19,6 +19,7 @@ import tessera.api.Program;
 import tessera.api.ServedTable;
 import tessera.api.TableRequest;
 import tessera.api.Tables;
+import tessera.core.store.Manifest;
 import tessera.core.worker.Departure;
 import tessera.protocol.Frames;
 import tessera.protocol.JobState;
@@ -26,6 +27,7 @@ import tessera.protocol.Message;
 import tessera.protocol.Message.HandOver;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Wire;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
@@ -282,6 +284,35 @@ class NoticeTest extends CountingCluster {
     world.eventQueue().runFor(3 * SECOND);
 
     assertThat(exits).hasSize(WORKERS).containsOnly(HANDED_OVER);
+  }
+
+  @Test
+  void drainMovesNoFileOntoReleasedWorkersAlone() {
+    publish();
+    List<String> drained = cluster.workers().stream().map(cluster::nameOf).toList();
+    IntStream.range(0, WORKERS).forEach(_ -> cluster.addWorker());
+    List<Machine> others = cluster.workers().subList(WORKERS, 2 * WORKERS);
+    List<String> leavers = others.stream().skip(1).map(cluster::nameOf).toList();
+    world.eventQueue().runFor(2 * SECOND);
+    others.forEach(each -> each.disk().health().stall(5 * SECOND));
+    drained.forEach(name -> client.ask(new Request.Drain(name), _ -> {}));
+    world.eventQueue().runFor(2 * SECOND);
+
+    leavers.forEach(name -> client.ask(new Request.GiveNotice(name), _ -> {}));
+
+    await(
+        () -> {
+          assertThat(holdersOfEachFile()).isNotEmpty().noneMatch(leavers::containsAll);
+          return holdersOfEachFile().stream().flatMap(List::stream).noneMatch(drained::contains);
+        });
+  }
+
+  private List<List<String>> holdersOfEachFile() {
+    return cluster.ensemble().metadata().entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith("table-manifest-"))
+        .flatMap(entry -> Wire.decode(Manifest.class, entry.getValue()).files().stream())
+        .map(Manifest.SavedFile::holders)
+        .toList();
   }
 
   @Test
