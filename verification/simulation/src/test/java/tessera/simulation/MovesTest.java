@@ -17,6 +17,7 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -146,6 +147,49 @@ class MovesTest {
     assertThat(figures(ending, "moved", "workers")).contains(3.0);
     assertThat(figures(ending, "round", "seconds")).hasSize(rounds);
     assertThat(ranTasks).isFalse();
+  }
+
+  /** Passes only while its bug shows. Once it is named, the worker is quick enough to hand over. */
+  @Test
+  @Tag("known-bug")
+  void workerThatIsStarvedDuringTheSetUpOfAMoveHandsItsPartitionsOver() {
+    workers = 8;
+    Ending ending =
+        run(
+            Work.NAMES,
+            Change.NOTICE,
+            phase -> {
+              if (phase.equals("Begin in epoch 2")) {
+                Machine starved = cluster.workers().get(3);
+                starved.setSlowness(10_000);
+                cluster.world().eventQueue().after(4 * SECOND, () -> starved.setSlowness(10));
+              }
+            });
+
+    assertThat(figures(ending, "moved", "workers")).containsExactly(6.0);
+    assertThat(ranTasks).as("its partitions are made again").isTrue();
+  }
+
+  @Test
+  void workerThatIsStarvedWhileAMoveAwaitsItsBarrierIsLeftOut() {
+    workers = 8;
+    Ending ending =
+        run(
+            Work.NAMES,
+            Change.JOINING,
+            phase -> {
+              if (phase.equals("Begin in epoch 2")) {
+                cluster.workers().get(3).setSlowness(300);
+              }
+            });
+
+    assertThat(figures(ending, "round", "seconds")).allMatch(seconds -> seconds < 100);
+    assertThat(ending.events())
+        .filteredOn(event -> event.kind().equals("recovery"))
+        .extracting(event -> event.get("cause").orElseThrow())
+        .containsExactly("worker-3 is slow");
+    assertThat(Lines.ofParts(ending.files()))
+        .isEqualTo(Lines.ofParts(run(Work.NAMES, Change.NONE, _ -> {}).files()));
   }
 
   @Test

@@ -201,7 +201,7 @@ final class Rebalancing {
     long recorded = checkpoints.dataset.recorded().map(Manifest::id).orElse(0L);
     savedTick = recorded == savedCheckpoint ? savedTick : now;
     savedCheckpoint = recorded;
-    if (move == null) {
+    if (move == null || isOverdueForNoKnownReason(move)) {
       boolean active = barrier.isOpen() || !checkpoints.state.isIdle();
       double lost =
           health.charge(
@@ -245,10 +245,21 @@ final class Rebalancing {
         && mayCheckpoint
         && !checkpoints.isAllSaved()
         && !holdsOnlyCopy()) {
-      return Optional.of(new Epoch.Fault(move.cause));
+      List<Member> slow = move.slow.isEmpty() ? slowMembers(available) : move.slow;
+      if (!slow.isEmpty()) {
+        return Optional.of(new Epoch.Fault(areSlow(slow)));
+      }
     }
     checkpoints.requestCheckpoint();
     return Optional.empty();
+  }
+
+  /**
+   * A member may have become slow since the move began. It is not judged sooner, since one that is
+   * named now may be left out without handing over.
+   */
+  private boolean isOverdueForNoKnownReason(PendingMove pending) {
+    return pending.slow.isEmpty() && now - pending.sinceTick > MOVE_PATIENCE_TICKS;
   }
 
   /** What to tell the user, if a move is under way. */
