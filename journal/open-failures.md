@@ -7,7 +7,6 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 ## Limits of fixes, with no test
 
 - If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
-- If two of five controllers return after a minute's silence just as two others fall silent, the three wait for one of those. 0.2.0 went on.
 - A file whose lines all start with `#` is not recognised as CSV.
 - `graph load` of a job's own TSV misses an id such as `"#1"`.
 
@@ -15,8 +14,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 - A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - **Seen:** a `recovery` event that a leader showed in its last second [can go with it](bugs/job-fate/case-waits-for-an-event-that-the-kill-took.md). The next one then reports the same lost time, so a client that followed both and adds them up counts it twice.
-- A serving job that a build before 05501d78 restored with another partitioner [fails after the upgrade](decisions/stored-formats.md#what-cannot-be-fixed).
-- [Work that did not land](measurements/trials-that-did-not-land.md) found that workers can be left out as slow during a move. That has not been tried again.
+- **Seen** in the simulator: if one worker is starved a hundredfold just as another gets notice, the move [misses a grace of 25 s](bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains), and ends as an ordinary recovery.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.

@@ -44,7 +44,7 @@ Sorting and storing each vertex's edges takes 2.0 of the 25 processor seconds of
 
 - The load adds an undirected graph's reverse edges itself, and the builder had added them too, so that they could be merged. Every edge was there twice.
 - A checkpoint that a fault cuts short never unpins its snapshots. Other tables leave that to the collector, but a mailbox's file would have stayed until the job ended.
-- A checkpoint can be taken again right after a restore, if it has lost a file. Segments that wait for their keys must be saved again then. 600 seeds that favour lost copies never got there, so only a unit test covers it.
+- A checkpoint can be taken again right after a restore, if it has lost a file. Segments that wait for their keys must be saved again then. 600 seeds that favour lost copies never got there, so `ServedBuiltGraphTest` holds the replay back and loses every file.
 
 ## What is left
 

@@ -38,6 +38,19 @@ A partner's true end was in `five.pml` already. `FEIGNED_END`, in which the make
 
 **The cost.** While two of five are silent, a third that comes back with an empty or copied disk waits for them, as in 0.2.0. If the partners fall silent instead of ending, the three that are left still wait for one of them.
 
+### The partners fall silent
+
+On real processes, two of five were paused for 63 s, and went on just as two others were paused. Nobody led for 30 s. Once one of those went on too, the acknowledged count was read.
+
+No new rule was built. To its partners, a member that has lost power looks like one that is cut off and goes on with the other two.
+
+| Option | Why not |
+|---|---|
+| The member ignores a constraint whose partners are silent | One cut and one disk that went back in place then lose its writes: `UNKEPT_CONSTRAINT` |
+| The partners let go after some silence, and the member waits that out | It only moves the stop, to a machine that reboots beside two dead ones. That is the more usual fault |
+
+`VoteGuardTest.memberOfFiveJoinsTwoThatReturnAsItsPartnersFallSilent` is expected to fail.
+
 ## Four of five after a loss of power
 
 No safe rule exists. `GOAL_FOUR_DISKS_HIDE_A_WRITE` reaches, in 1.4M states, a confirmed write of which four disks show no trace: three members took it, and two of those went back to earlier disks.

@@ -26,8 +26,17 @@ So on a remote store only large or slow tasks get one. That has not been timed. 
 **Measured.** 100M `sites` links as URLs on six one-thread workers, with a silent death at 40% of the output; one run, with the same bits.
 No round was repeated, 41 of 48 parts were kept, and the second pass took 0.8 s against 3.4 for a whole one.
 
+## A slow store
+
+One worker with one thread wrote three parts of 121 MB to a stand-in for S3 on loopback, which held some requests for 6 s each. These are single runs. Both outputs were exact, and left no unfinished upload.
+
+| Slow | What happened | The job took |
+|---|---|--:|
+| The second part's first upload | It was aborted after 6 s, and written again in 0.6 s | 11.5 s |
+| Every upload after the first | One was written again, and then no more were given up | 53.5 s |
+
 ## What is left
 
 - The parts in flight are lost with the epoch: one on each thread. Smaller parts would need a kernel that can be resumed.
 - A recovery adopts and restores a lost partition even if its task is done.
-- A part is given up only between two writes, and only if the worker has finished another. No real store has been made slow for this.
+- A part is given up only between two writes, and only if the worker has finished another.

@@ -3,7 +3,7 @@
 Date: 2027-01-09. Status: standing.
 
 An independent review listed every bug, lead, caveat and weakened test in the records of 356f5e24. The numbers are the review's.
-74 are fixed, many only in part, 26 are open, 12 did not show, and 21 were judged to be no bug. There was no time for 3.
+74 are fixed, many only in part, 26 are open, 12 did not show, and 22 were judged to be no bug. There was no time for 2.
 "By reading" means that nothing was run.
 
 | | Entry | Verdict |
@@ -20,7 +20,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 10 | A cut-off worker of three stops counting | Open: `cut-off-worker-then-two-lost-disks-lose-updates`. [Tried in code](../decisions/one-dead-machine-of-three.md) |
 | 11 | Damaged stripes go unnoticed | Fixed: [entry](../bugs/copies/damaged-stripes-pass-the-check-at-start.md), `StripesTest` |
 | 12 | A former leader's late delete on S3 | Fixed by refusing such a store: [entry](../bugs/stores/late-delete-on-a-store-without-conditions.md), `S3FilesTest.nothingIsOverwrittenInAStoreThatIgnoresExpiryToo`. Stores that forbid listing uploads, or copy very slowly, were not tried |
-| 13 | A job that a development build restored with another partitioner fails | Cannot be fixed. By reading, [the order of its updates was not saved](../decisions/stored-formats.md), so no conversion is right; it keeps its files |
+| 13 | A job that a development build restored with another partitioner fails | Open: `ServingStateTest.jobThatTookUpdatesUnderTwoPartitionersGoesOn`. [The order of its updates was not saved](../decisions/stored-formats.md), so no conversion is right; it keeps its files |
 | 14 | YARN ends the application and deletes its data | Fixed for failing masters and a failed `up`: [entry](../bugs/controller-disks/yarn-ends-a-cluster-that-has-saved-data.md), `YarnIT`. Expired tokens were not run. A queue's limit on lifetime [is refused](../bugs/controller-disks/yarn-ends-a-cluster-unasked.md), `LifetimeTest`. `yarn application -kill` is open: `YarnIT.recordsOutlastAKillOfTheApplication` |
 | 15 | A user's later file is replaced by a commit | Fixed: [entry](../bugs/output/later-file-is-replaced-by-a-commit.md), `OutputDirectoryTest.aLaterFileIsKeptBesideAnotherClaimsUnfinishedCommit` |
 | 16 | An Iceberg directory is read at a commit that its catalog never took | Open: `LakeTablesTest.aCommitThatNeverReachedTheCatalogIsNotRead`. By reading, [the proof](../decisions/pinned-tables.md#a-directory-without-its-catalog) holds: a healthy table has the same files |
@@ -143,7 +143,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 133 | Two fixes had no test | Fixed: `JobProcessesTest.jobThatFitsNoHeapFailsOnUnlikeWorkersToo`, `LimitsTest.setsOfSeedsReserveRoomForTheRowOfEachPage`, both seen to fail without their fixes |
 | 134 | `StoredFormatsTest` was fitted to the old bytes | Fixed: `releasedSegmentsAreReadAsTheirRows` reads them in any order |
 | 135 | `InputFuzzTest` skips more | Fixed: `linesThatEndInCrAloneAndASingleQuotedFieldAreRefused`. `CompilerDirectivesTest` is as strict, by reading |
-| 136 | Two paths have only small tests | No time |
+| 136 | Two paths have only small tests | No bug in either. Waiting segments: `ServedBuiltGraphTest.filesThatAreLostBeforeTheGraphIsAttachedAreSavedAgain`, which fails if they are not saved. A slow store: [tried on real processes](../decisions/output-as-tasks.md#a-slow-store) with a stand-in for S3, but not on HDFS |
 
 ## The review's cases that no longer compile
 

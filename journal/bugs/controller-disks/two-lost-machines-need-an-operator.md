@@ -10,6 +10,6 @@ Date: 2027-01-09. Status: fixed in part.
 
 **What is left.** If that controller restarted too, or the others fell silent, it sees just what it would had they gone on without it. It still waits.
 
-**Tests.** `WriteLeasesTest`, `AcknowledgementsTest`, and in `ControllerDisksTest`, `emptiedWorkersNeedNoOperatorOnlyIfTheThirdControllerSawTheOthersEnd` and `workerThatWasDrainedAndStoppedIsNotAwaited`. Those two were seen to fail with the fix switched off. Both cases hold again, unchanged.
+**Tests.** `WriteLeasesTest`, `AcknowledgementsTest`, and in `ControllerDisksTest`, `emptiedWorkersNeedNoOperatorIfTheThirdControllerSawTheOthersEnd` and `workerThatWasDrainedAndStoppedIsNotAwaited`. Those two were seen to fail with the fix switched off. Both cases hold again, unchanged.
 
 **Cost.** Of three controllers, one whose ZooKeeper stops while its process runs, as on a full disk, holds one write up for 2 s at most.

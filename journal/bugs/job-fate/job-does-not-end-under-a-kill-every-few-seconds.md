@@ -50,5 +50,7 @@ Rows that were read but not yet built into partitions still have no spare. In `L
 Neither of the two further changes shortened the layout, and they were not kept. On a quiet machine with a core for each worker, 04b054cc [got further than 0.2.0, but did not end within 4 T](../../measurements/cost-of-the-fixes-since-0.2.0.md#k-means-and-pagerank-under-faults).
 
 **What shows it.** The row `kill-T/10` of `bench/churn`. It depends on the machine, so CI does not run it.
+The simulator does not show it. There eight workers with T = 35 s ended at 2.2 T under a kill every T/10, and at 2.3 T if each replacement was up to ten times as slow for 5 s. Recoveries took under 0.7 s, since no JVM is cold and workers share no cores.
+Silent deaths every 3.5 s did stop that job for as long as they went on, but for another reason: noticing each takes 3 s.
 
 **A file that cannot be split** was thought to stop a load in the same way. It is read again only if its own worker is lost: `LoadFaultsTest.fileThatCannotBeSplitIsReadOnceWhileOtherWorkersKeepDying`, which needed no fix.

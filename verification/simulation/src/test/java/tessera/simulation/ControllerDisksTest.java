@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Tag;
@@ -324,15 +325,39 @@ class ControllerDisksTest {
     assertThat(ask(new Request.ListRevoked()).toString()).contains(HALTED);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void emptiedWorkersNeedNoOperatorOnlyIfTheThirdControllerSawTheOthersEnd(boolean saw) {
+  @Test
+  void emptiedWorkersNeedNoOperatorIfTheThirdControllerSawTheOthersEnd() {
+    emptyTwoOfThreeMachines(_ -> {});
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void emptiedWorkersAreAwaitedIfTheThirdControllerMissedAWrite() {
+    emptyTwoOfThreeMachines(
+        third -> {
+          third.kill();
+          cluster.workers().getLast().kill();
+          assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+        });
+
+    assertUnanswered(get());
+  }
+
+  /** Passes only while its bug shows. The third controller cannot tell this from the last test. */
+  @Test
+  @Tag("known-bug")
+  void emptiedWorkersNeedNoOperatorIfTheThirdControllerMissedNothing() {
+    emptyTwoOfThreeMachines(Machine::kill);
+
+    assertUnanswered(get());
+  }
+
+  private void emptyTwoOfThreeMachines(Consumer<Machine> beforeWithTheThirdController) {
     start(1, 3, 3);
     serve(0);
     Machine survivor = standby();
-    if (!saw) {
-      survivor.kill();
-    }
+    beforeWithTheThirdController.accept(survivor);
     for (Machine worker : cluster.workers().subList(0, 2)) {
       worker.cutPower();
       worker.disk().erase();
@@ -342,12 +367,6 @@ class ControllerDisksTest {
     assertUnanswered(new Request.ListRevoked());
 
     cluster.workers().forEach(this::revive);
-
-    if (saw) {
-      assertThat(read()).isEqualTo(acknowledged);
-    } else {
-      assertUnanswered(get());
-    }
   }
 
   @Test

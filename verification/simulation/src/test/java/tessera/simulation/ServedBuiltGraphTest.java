@@ -1,6 +1,7 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.Optional;
@@ -16,11 +17,15 @@ import tessera.api.ServedTable;
 import tessera.api.Tables;
 import tessera.graph.BuiltGraph;
 import tessera.graph.GraphInput;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 
 /** A serving job keeps a graph that it has built, and the updates to a table on its vertices. */
 class ServedBuiltGraphTest extends ServingCluster {
   private static final int PAGES = 100;
+
+  private boolean holdsReplay;
 
   ServedBuiltGraphTest() {
     super(5, _ -> {});
@@ -28,7 +33,7 @@ class ServedBuiltGraphTest extends ServingCluster {
 
   @Test
   void graphAndUpdatesSurviveTwoLostDisksAndARestart() {
-    serve(ServedBuiltGraphTest::onRing, List.of());
+    serve(this::onRing, List.of());
 
     for (Machine worker : cluster.workers().subList(0, 2)) {
       worker.kill();
@@ -39,9 +44,35 @@ class ServedBuiltGraphTest extends ServingCluster {
     requireIntact("job");
   }
 
+  /** Until the replay has reached the build, the table is only segments that wait for its keys. */
+  @Test
+  void filesThatAreLostBeforeTheGraphIsAttachedAreSavedAgain() {
+    Submission job = serve(this::onRing, List.of());
+    holdsReplay = true;
+    restart();
+    await(() -> job.events().stream().anyMatch(event -> event.kind().equals("recovery")));
+
+    List<String> lost = savedFiles();
+    cluster.workers().forEach(each -> lost.forEach(each.disk()::lose));
+    world.eventQueue().runFor(20 * SECOND);
+
+    assertThat(savedFiles()).isNotEmpty().doesNotContainAnyElementsOf(lost);
+    cluster.machines().forEach(Machine::cutPower);
+    holdsReplay = false;
+    cluster.machines().forEach(cluster::start);
+    requireIntact("job");
+  }
+
+  private List<String> savedFiles() {
+    return cluster.workers().stream()
+        .flatMap(each -> each.disk().filesUnder(Cluster.STATE + "/checkpoint-files").stream())
+        .distinct()
+        .toList();
+  }
+
   @Test
   void backupHasGraphAndUpdates() {
-    serve(ServedBuiltGraphTest::onRing, List.of());
+    serve(this::onRing, List.of());
     terminal.backUp();
 
     terminal.restore(Optional.empty());
@@ -56,7 +87,7 @@ class ServedBuiltGraphTest extends ServingCluster {
     assertThat(valueOf(job, 1)).isEqualTo(100);
   }
 
-  private static Program onRing(Tables tables, Options options) {
+  private Program onRing(Tables tables, Options options) {
     var ring = BuiltGraph.declare(tables, "ring", BuiltGraph.Edges.of(GraphInput.Use.FOLLOW));
     LongTable counts = tables.longs("counts", ring.graph().vertices(), Merge.sum());
     ServedTable.declare(tables, counts);
@@ -81,6 +112,9 @@ class ServedBuiltGraphTest extends ServingCluster {
                                 (target, _) -> partition.update(hash, hashOf(page.id(), target)))));
     long whole = LongStream.range(0, PAGES).map(page -> hashOf(page, (page + 1) % PAGES)).sum();
     return controller -> {
+      while (holdsReplay) {
+        world.compute();
+      }
       controller.round(add);
       ring.build(controller);
       controller.loop(

@@ -16,6 +16,7 @@ import java.util.ServiceConfigurationError;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -417,6 +418,33 @@ class ServingStateTest extends ServingCluster {
       assertThat(((Reply.Described) replies.getFirst()).status().jobs().toString())
           .contains("table \"ranged\"", "partitioner");
     }
+  }
+
+  /**
+   * Passes only while its bug shows. A recovery under the same leader checks no keys, and so stands
+   * for the restore of an earlier build. The restart stands for the upgrade.
+   */
+  @Test
+  @Tag("known-bug")
+  void jobThatTookUpdatesUnderTwoPartitionersGoesOn() {
+    Submission job = serve(servingRange(1000), List.of());
+    call("job", new TableRequest.Update(700, 5, new TableRequest.NamedId("earlier")));
+    cluster.offer("job", () -> servingRange(2000));
+    cluster.workers().forEach(Machine::kill);
+    cluster.workers().forEach(cluster::start);
+    call("job", new TableRequest.Update(700, 1, new TableRequest.NamedId("later")));
+
+    restart();
+
+    await(() -> job.state().stopped());
+    assertThat(job.failure().orElseThrow().message()).contains("table \"counts\"", "partitioner");
+  }
+
+  private static Job servingRange(long end) {
+    return (tables, _) -> {
+      ServedTable.declare(tables, tables.longs("counts", Partitioner.range(0, end), Merge.sum()));
+      return Controller::serveForever;
+    };
   }
 
   private static Job withRange(String kind, long end) {

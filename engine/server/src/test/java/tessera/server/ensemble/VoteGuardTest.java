@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -122,6 +123,19 @@ class VoteGuardTest {
     ofFive.hearOfHold(2, Optional.empty());
     assertThat(consents(ofFive, 1)).isFalse();
     assertThat(ofFive.actionFor(1, List.of(1, 2))).isEqualTo(ConstraintAction.RELEASE);
+  }
+
+  /** Passes only while its bug shows: the silent partners never confirm that they have let go. */
+  @Test
+  @Tag("known-bug")
+  void memberOfFiveJoinsTwoThatReturnAsItsPartnersFallSilent() throws Exception {
+    VoteGuard ofFive = constrainedLeaderOfFive(true);
+    ofFive.hear(3, atRest(1, 5));
+    ofFive.hear(4, atRest(1, 5));
+    assertThat(ofFive.actionFor(1, List.of(3, 4))).isEqualTo(ConstraintAction.RELEASE);
+
+    assertThat(consents(ofFive, 3)).isFalse();
+    assertThat(ofFive.constraint()).as("as a leader, it counts no quorum with them").isPresent();
   }
 
   @ParameterizedTest
