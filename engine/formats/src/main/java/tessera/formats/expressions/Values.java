@@ -19,7 +19,7 @@ import tessera.api.BadRecordException;
 public final class Values {
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
-  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?inf(inity)?|nan");
+  private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(inf(inity)?|nan)");
 
   /** What is known of a value before it is computed. */
   public enum Type {
@@ -115,7 +115,7 @@ public final class Values {
 
   /** Orders two values. It throws {@link BadRecordException} if they have no type in common. */
   public static int compare(Object left, Object right) {
-    if (left instanceof Number || right instanceof Number) {
+    if (meetAsNumbers(left, right)) {
       Number a = number(left);
       Number b = number(right);
       if (a instanceof Long x && b instanceof Long y) {
@@ -144,7 +144,7 @@ public final class Values {
 
   /** As {@link #compare}, but NaN if that is one of two numbers, since it has no order. */
   static double order(Object left, Object right) {
-    if (!(left instanceof Number || right instanceof Number)) {
+    if (!meetAsNumbers(left, right)) {
       return compare(left, right);
     }
     Number a = number(left);
@@ -152,6 +152,34 @@ public final class Values {
     return Double.isNaN(a.doubleValue()) || Double.isNaN(b.doubleValue())
         ? Double.NaN
         : compare(a, b);
+  }
+
+  /** A word such as NaN is a number only beside one, so a field is still text beside a string. */
+  private static boolean meetAsNumbers(Object left, Object right) {
+    if (left instanceof Number || right instanceof Number) {
+      return true;
+    }
+    boolean mayBeNumbers =
+        left instanceof Untyped field
+            ? field.isLiteral() || right instanceof Untyped
+            : right instanceof Untyped other && other.isLiteral();
+    return mayBeNumbers
+        && (isNotFinite(left.toString()) || isNotFinite(right.toString()))
+        && spellsNumber(left.toString())
+        && spellsNumber(right.toString());
+  }
+
+  private static boolean spellsNumber(String text) {
+    return isNotFinite(text) || DECIMAL.matcher(text.strip()).matches();
+  }
+
+  /** Whether text spells NaN or an infinity. */
+  public static boolean isNotFinite(String text) {
+    String bare = text.strip();
+    // Most text is spared the pattern.
+    return !bare.isEmpty()
+        && "fFnNyY".indexOf(bare.charAt(bare.length() - 1)) >= 0
+        && NOT_FINITE.matcher(bare).matches();
   }
 
   /** By code points, which is the order of UTF-8. */
@@ -188,10 +216,10 @@ public final class Values {
       }
       return exact;
     } catch (NumberFormatException _) {
-      if (!NOT_FINITE.matcher(text).matches()) {
+      if (!isNotFinite(text)) {
         throw new BadRecordException("a number");
       }
-      return text.equalsIgnoreCase("nan")
+      return text.toLowerCase(Locale.ROOT).endsWith("nan")
           ? Double.NaN
           : text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
     }

@@ -123,7 +123,10 @@ public final class LatestRecords implements Hindsight.Versions {
   }
 
   private void writeVersion() {
-    switch (Values.widened(version)) {
+    boolean isWord =
+        (version instanceof String || version instanceof Untyped)
+            && Values.isNotFinite(version.toString());
+    switch (isWord ? Values.number(version) : Values.widened(version)) {
       case null -> entry.write(NULL);
       case Long whole -> {
         entry.write(WHOLE);

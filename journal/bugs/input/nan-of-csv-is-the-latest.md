@@ -1,0 +1,13 @@
+# NaN in CSV was the latest record
+
+Date: 2027-01-09. Status: fixed.
+
+**Found** by an independent check of the clients, in `nan-of-csv-is-the-latest`. With `--latest-by`, a record without a time replaced the latest fetch, and the job succeeded.
+
+**Cause.** Only a NaN of a typed column became null. As text it was compared with a number as Java's greatest double. `--where` had the same mistake between two fields: `NaN > 5` and `-inf > -5` held, by the order of text.
+
+**Fix.** `Values.isNotFinite` knows the spellings, now with `-nan`. `--latest-by` reads them as it reads the doubles. In a condition they are numbers where two fields of CSV both spell one, or one is a number of JSON. Beside a string of the condition a field stays text, so `lang = 'nan'` still finds that language.
+
+**Test.** `NotFiniteValuesTest`.
+
+**Cost.** Two fields of CSV that both hold the word `nan` are no longer equal.
