@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,6 +59,17 @@ class LakeTablesTest {
 
     assertThat(rank("orc", options[0])).isEqualTo(rank("parquet", options[0]));
     assertThat(rank("orc", options)).isEqualTo(rank("parquet", options));
+  }
+
+  /** pyarrow wrote each row's time as {@code seen}, and its text as {@code shown}. */
+  @Test
+  void orcKeepsFractionsOfSecondsBefore1970() throws IOException {
+    files.put(
+        "times.orc",
+        Files.readAllBytes(Path.of("../engine/formats/src/test/tables/early-times.orc")));
+
+    assertThat(rank("times.orc", "--columns=src,dst", "--where=seen = shown"))
+        .containsOnlyKeys("0", "1", "2", "3", "4", "5", "6");
   }
 
   @Test

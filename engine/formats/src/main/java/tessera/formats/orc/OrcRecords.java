@@ -290,9 +290,7 @@ public final class OrcRecords implements RecordFormat {
           case LongColumnVector whole -> into.integers[index] = whole.vector[at];
           case TimestampColumnVector time when into.type == ValueType.TIME ->
               into.times[index] =
-                  time.asScratchTimestamp(at)
-                      .toInstant()
-                      .minusSeconds(inWritersZone ? offsetSecondsOfBatch : 0);
+                  instantOf(time, at).minusSeconds(inWritersZone ? offsetSecondsOfBatch : 0);
           case DecimalColumnVector exact when into.type == ValueType.REAL ->
               into.setDecimal(index, exact.vector[at].getHiveDecimal().bigDecimalValue());
           case DoubleColumnVector real when into.type == ValueType.REAL -> {
@@ -305,6 +303,13 @@ public final class OrcRecords implements RecordFormat {
         }
       }
     }
+  }
+
+  /** Before 1970 Arrow counts the fraction of a second backwards, which a Timestamp cannot hold. */
+  private static Instant instantOf(TimestampColumnVector times, int at) {
+    return times.nanos[at] < 0
+        ? Instant.ofEpochMilli(times.time[at]).plusNanos(times.nanos[at] % 1_000_000)
+        : times.asScratchTimestamp(at).toInstant();
   }
 
   private static boolean isNull(ColumnVector values, int at) {
