@@ -66,6 +66,7 @@ import tessera.api.BadInputException;
 import tessera.core.input.TablePart;
 import tessera.core.spi.FileStore;
 import tessera.formats.expressions.Operator;
+import tessera.formats.records.TableColumns;
 import tessera.formats.records.TableLog;
 import tessera.formats.records.ValueType;
 
@@ -266,7 +267,7 @@ public final class DeltaLog implements TableLog {
       for (TablePart.Column column : columns) {
         String value = partition.get(column.storedNames().getFirst());
         if (value != null && !value.isEmpty()) {
-          boolean isReal = column.type().equals(ValueType.REAL.name());
+          boolean isReal = TableColumns.typeOf(column) == ValueType.REAL;
           // That is how delta-rs spells it.
           values.put(
               column.name(), Optional.of(isReal ? value.replaceFirst("inf$", "Infinity") : value));
@@ -311,7 +312,12 @@ public final class DeltaLog implements TableLog {
           new TablePart.Column(
               name,
               parent.isPresent(),
-              element instanceof DecimalType ? TablePart.Column.DECIMAL : type.name(),
+              switch (element) {
+                case DecimalType _ -> TablePart.Column.DECIMAL;
+                case FloatType _ -> TablePart.Column.FLOAT;
+                default -> type.name();
+              },
+              element instanceof DecimalType decimal ? decimal.getScale() : 0,
               list,
               id,
               List.of(stored),

@@ -300,7 +300,12 @@ public final class IcebergLog implements TableLog {
         new TablePart.Column(
             name,
             parent.isPresent(),
-            element.typeId() == Type.TypeID.DECIMAL ? TablePart.Column.DECIMAL : type.name(),
+            switch (element.typeId()) {
+              case DECIMAL -> TablePart.Column.DECIMAL;
+              case FLOAT -> TablePart.Column.FLOAT;
+              default -> type.name();
+            },
+            element instanceof Types.DecimalType decimal ? decimal.scale() : 0,
             list,
             field.fieldId(),
             stored,

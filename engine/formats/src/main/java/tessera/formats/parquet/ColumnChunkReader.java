@@ -28,6 +28,7 @@ import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.core.input.TablePart;
 import tessera.core.spi.InputRules;
 import tessera.formats.records.OpenSplit;
 import tessera.formats.records.Printable;
@@ -84,6 +85,9 @@ final class ColumnChunkReader {
   /** For decimals, how many digits follow the point; otherwise -1. */
   private final int scale;
 
+  /** The same now, which is more if the table has widened the column. */
+  private final int shownScale;
+
   /** See {@link RecordBatch.Column#exactBelow}. */
   private final long exactBelow;
 
@@ -116,13 +120,18 @@ final class ColumnChunkReader {
   private final InputRules rules;
 
   ColumnChunkReader(
-      ColumnDescriptor column, int elementLevel, PageReadStore rowGroup, OpenSplit input)
+      ColumnDescriptor column,
+      ParquetColumns.Column wanted,
+      PageReadStore rowGroup,
+      OpenSplit input)
       throws IOException {
     rules = input.rules;
-    this.elementLevel = elementLevel;
+    elementLevel = wanted.elementLevel();
     PrimitiveType field = column.getPrimitiveType();
     physicalType = field.getPrimitiveTypeName();
-    type = typeOf(field);
+    ValueType stored = typeOf(field);
+    type = wanted.declared().map(now -> ParquetColumns.widened(stored, now)).orElse(stored);
+    String declared = wanted.declared().map(TablePart.Column::type).orElse("");
     timeUnit =
         field.getLogicalTypeAnnotation()
                 instanceof LogicalTypeAnnotation.TimestampLogicalTypeAnnotation stamp
@@ -131,7 +140,7 @@ final class ColumnChunkReader {
     presentLevel = column.getMaxDefinitionLevel();
     exactBelow =
         1L
-            << (physicalType == PrimitiveTypeName.DOUBLE
+            << (physicalType == PrimitiveTypeName.DOUBLE || declared.equals(ValueType.REAL.name())
                 ? 53
                 : physicalType == PrimitiveTypeName.FLOAT ? 24 : 11);
     uuids =
@@ -141,7 +150,8 @@ final class ColumnChunkReader {
     scale =
         field.getLogicalTypeAnnotation() instanceof DecimalLogicalTypeAnnotation decimal
             ? decimal.getScale()
-            : -1;
+            : type != stored && declared.equals(TablePart.Column.DECIMAL) ? 0 : -1;
+    shownScale = Math.max(scale, wanted.declared().map(TablePart.Column::scale).orElse(0));
     PageReader pages =
         new NonEmptyPages(
             rowGroup.getPageReader(column),
@@ -273,7 +283,7 @@ final class ColumnChunkReader {
             // By those rules a decimal is a double, even for its text.
             into.reals[index] = decimal().doubleValue();
           } else {
-            into.setDecimal(index, decimal());
+            into.setDecimal(index, decimal().setScale(shownScale));
           }
         }
         case TIME -> into.times[index] = time();
@@ -353,6 +363,7 @@ final class ColumnChunkReader {
     return switch (physicalType) {
       case DOUBLE -> values().getDouble();
       case FLOAT -> values().getFloat();
+      case INT32, INT64 -> (double) integer();
       default -> Float.float16ToFloat(values().getBinary().get2BytesLittleEndian());
     };
   }

@@ -18,6 +18,7 @@ import tessera.api.BadInputException;
 import tessera.core.input.Split;
 import tessera.core.input.TablePart;
 import tessera.formats.records.Schema;
+import tessera.formats.records.TableColumns;
 import tessera.formats.records.ValueType;
 
 /**
@@ -33,8 +34,18 @@ final class ParquetColumns {
    * @param path its place in the file's own schema
    * @param elementLevel within a list, the least definition level of an element; otherwise 0
    * @param id the number by which a table knows it, or -1
+   * @param declared as its table has it now, which may be with a wider type
    */
-  record Column(Schema.Field field, List<String> path, int elementLevel, int id) {}
+  record Column(
+      Schema.Field field,
+      List<String> path,
+      int elementLevel,
+      int id,
+      Optional<TablePart.Column> declared) {
+    Column(Schema.Field field, List<String> path, int elementLevel, int id) {
+      this(field, path, elementLevel, id, Optional.empty());
+    }
+  }
 
   private final MessageType all;
   private final List<Column> top = new ArrayList<>();
@@ -116,20 +127,28 @@ final class ParquetColumns {
                   ? new Column(
                       new Schema.Field(
                           wanted.name(),
-                          wanted.type().equals(TablePart.Column.DECIMAL)
-                              ? ValueType.REAL
-                              : ValueType.valueOf(wanted.type()),
+                          TableColumns.typeOf(wanted),
                           wanted.list(),
                           Schema.Origin.TABLE),
                       List.of(),
                       0,
                       -1)
                   : new Column(
-                      new Schema.Field(wanted.name(), own.field.element(), wanted.list()),
+                      new Schema.Field(
+                          wanted.name(), widened(own.field.element(), wanted), wanted.list()),
                       own.path,
                       own.elementLevel,
-                      own.id));
+                      own.id,
+                      Optional.of(wanted)));
     }
+  }
+
+  /** Delta lets a column of integers become one of doubles or decimals. */
+  static ValueType widened(ValueType stored, TablePart.Column declared) {
+    return (stored == ValueType.INT32 || stored == ValueType.INT64)
+            && TableColumns.typeOf(declared) == ValueType.REAL
+        ? ValueType.REAL
+        : stored;
   }
 
   Schema schema() {

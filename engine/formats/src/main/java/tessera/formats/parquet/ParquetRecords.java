@@ -172,8 +172,7 @@ public final class ParquetRecords implements RecordFormat {
       lastRow = Math.min(first + group.getRowCount(), range.end());
       columns = new ColumnChunkReader[leaves.size()];
       for (int i = 0; i < columns.length; i++) {
-        columns[i] =
-            new ColumnChunkReader(leaves.get(i), wanted.get(i).elementLevel(), group, input);
+        columns[i] = new ColumnChunkReader(leaves.get(i), wanted.get(i), group, input);
         columns[i].skip(row - first);
       }
     }

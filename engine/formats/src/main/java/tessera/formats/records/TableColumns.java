@@ -6,10 +6,10 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URLDecoder;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -37,17 +37,17 @@ public final class TableColumns {
   /** By the numbers of the columns that directories supply, unless they are null. */
   private final Map<Integer, String> values = new HashMap<>();
 
-  private final BitSet decimals = new BitSet();
+  /** By their numbers, the columns that a table's log gives constants. */
+  private final Map<Integer, TablePart.Column> declared = new HashMap<>();
 
   public TableColumns(Schema stored, OpenSplit input, RecordSink sink) {
     Schema all = stored;
     Optional<TablePart> part = input.split.part();
     for (TablePart.Column column : part.map(TablePart::columns).orElse(List.of())) {
-      column
-          .constant()
-          .ifPresent(value -> values.put(stored.find(column.name()).orElseThrow(), value));
-      if (column.type().equals(TablePart.Column.DECIMAL)) {
-        stored.find(column.name()).ifPresent(decimals::set);
+      if (column.constant().isPresent()) {
+        int number = stored.find(column.name()).orElseThrow();
+        values.put(number, column.constant().get());
+        declared.put(number, column);
       }
     }
     boolean hasPartitions =
@@ -104,16 +104,37 @@ public final class TableColumns {
       batch.setText(into, record, ByteBuffer.wrap(value.getBytes(UTF_8)));
     } else if (into.type == ValueType.TIME) {
       into.times[record] = Values.time(value);
-    } else if (decimals.get(column)) {
-      into.setDecimal(record, new BigDecimal(value));
     } else if (into.type == ValueType.REAL) {
-      into.reals[record] = Double.parseDouble(value);
+      fillReal(Objects.requireNonNull(declared.get(column)), value, into, record);
     } else {
       into.integers[record] =
           into.type == ValueType.BOOLEAN
               ? (Boolean.parseBoolean(value) ? 1 : 0)
               : Long.parseLong(value);
     }
+  }
+
+  private static void fillReal(
+      TablePart.Column column, String value, RecordBatch.Column into, int record) {
+    switch (column.type()) {
+      case TablePart.Column.DECIMAL -> {
+        BigDecimal exact = new BigDecimal(value);
+        into.setDecimal(record, exact.setScale(Math.max(exact.scale(), column.scale())));
+      }
+      case TablePart.Column.FLOAT -> {
+        into.reals[record] = Float.parseFloat(value);
+        into.exactBelow = 1L << Float.PRECISION;
+      }
+      default -> into.reals[record] = Double.parseDouble(value);
+    }
+  }
+
+  /** The type that a table gives its column, or the elements of its list. */
+  public static ValueType typeOf(TablePart.Column column) {
+    return switch (column.type()) {
+      case TablePart.Column.DECIMAL, TablePart.Column.FLOAT -> ValueType.REAL;
+      default -> ValueType.valueOf(column.type());
+    };
   }
 
   /** The list that a column would lie within, if the file had it. */

@@ -20,7 +20,7 @@ public final class ChangeBatches {
 
   /** The batches, the earliest first. There is at least one. */
   public static List<List<Split>> of(String path, List<Split> splits) {
-    if (splits.stream().map(Split::location).distinct().count() < 2) {
+    if (splits.stream().map(ChangeBatches::nameOf).distinct().count() < 2) {
       return List.of(splits);
     }
     SortedMap<String, List<Split>> batches = byTime(splits, /* withInnerDates= */ true);
@@ -38,19 +38,24 @@ public final class ChangeBatches {
     return ordered;
   }
 
+  /** A table counts as one file in its directory, since the names of its own files are no order. */
+  private static String nameOf(Split split) {
+    return split.part().map(part -> part.table() + "/*").orElse(split.location());
+  }
+
   /**
    * Files that add up must not differ in what may be a date, and others not just in what may number
    * a part.
    */
   private static void requireSureCuts(String path, List<List<Split>> batches, int shared) {
     List<String> unread =
-        TimesInNames.unreadAboveDay(batches.getFirst().getFirst().location(), shared);
+        TimesInNames.unreadAboveDay(nameOf(batches.getFirst().getFirst()), shared);
     Map<String, String> ofEarlierBatches = new HashMap<>();
     for (List<Split> batch : batches) {
-      String first = batch.getFirst().location();
+      String first = nameOf(batch.getFirst());
       List<String> dates = TimesInNames.doubtfulDatesIn(first, shared);
       Map<String, String> own = new HashMap<>();
-      for (String file : batch.stream().map(Split::location).distinct().toList()) {
+      for (String file : batch.stream().map(ChangeBatches::nameOf).distinct().toList()) {
         String stem = TimesInNames.withoutPartNumber(file, shared);
         if (ofEarlierBatches.containsKey(stem)
             || !TimesInNames.unreadAboveDay(file, shared).equals(unread)
@@ -60,8 +65,7 @@ public final class ChangeBatches {
               "holds %s and %s, whose names do not show whether one replaces the other"
                   .formatted(
                       ofEarlierBatches.getOrDefault(
-                          stem,
-                          first.equals(file) ? batches.getFirst().getFirst().location() : first),
+                          stem, first.equals(file) ? nameOf(batches.getFirst().getFirst()) : first),
                       file));
         }
         own.put(stem, file);
@@ -77,7 +81,7 @@ public final class ChangeBatches {
     for (Split split : splits) {
       String time =
           timeOfFile.computeIfAbsent(
-              split.location(), file -> TimesInNames.timeOf(file, shared, withInnerDates));
+              nameOf(split), file -> TimesInNames.timeOf(file, shared, withInnerDates));
       batches.computeIfAbsent(time, _ -> new ArrayList<>()).add(split);
     }
     return batches;
@@ -87,7 +91,7 @@ public final class ChangeBatches {
   private static void requireOneBatch(String path, List<Split> batch) {
     List<String> pattern = List.of(path.split("/"));
     List<List<String>> files =
-        batch.stream().map(Split::location).distinct().map(TimesInNames::namesIn).toList();
+        batch.stream().map(ChangeBatches::nameOf).distinct().map(TimesInNames::namesIn).toList();
     for (int depth = 0; depth < pattern.size(); depth++) {
       int at = depth;
       List<String> matches =
@@ -111,7 +115,7 @@ public final class ChangeBatches {
     List<List<String>> files =
         splits.stream()
             .filter(split -> split.start() == 0)
-            .map(split -> TimesInNames.namesIn(split.location()))
+            .map(split -> TimesInNames.namesIn(nameOf(split)))
             .toList();
     int least = files.stream().mapToInt(List::size).min().orElse(0);
     return (int)

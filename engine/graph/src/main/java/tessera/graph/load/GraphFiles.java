@@ -174,11 +174,8 @@ public record GraphFiles(
               ? reader.splitAdded(
                   edges.withLocations(List.of(path)), changes.since().get(), splitBytes)
               : splitUnlessEmpty(reader, edges.withLocations(List.of(path)), splitBytes);
-      boolean isTable = changed.stream().anyMatch(split -> split.part().isPresent());
       batchesOfPaths.add(
-          isTable || store.rules().isEarlier()
-              ? List.of(changed)
-              : ChangeBatches.of(path, changed));
+          store.rules().isEarlier() ? List.of(changed) : ChangeBatches.of(path, changed));
     }
     batchesOfPaths.forEach(inputs::addAll);
     if (check.isPresent()) {
