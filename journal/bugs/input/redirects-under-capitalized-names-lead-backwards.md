@@ -1,11 +1,14 @@
-# `--redirects` under a header such as `New Address,Old Address` lead backwards
+# `--redirects` under a header such as `New Address,Old Address` led backwards
 
-Date: 2027-01-09. Status: open.
+Date: 2027-01-09. Status: fixed.
 
-**Found by** an independent check of the fixes after 83fa6cce.
+**Found by** an independent check of the fixes after 83fa6cce. So did `newPath,oldPath`, `NEW_PAGE_PATH,OLD_PAGE_PATH` and `new_url,current_url`.
 
-**Cause,** by reading. `EdgeColumnNames.NEW_BEFORE_OLD` misses capitals and spaces.
+**Cause.** Each spelling had a pattern of its own, and `current` counted as new even beside `new`.
 
-**No fix was tried,** for lack of time.
+**Fix.** `RedirectColumns` splits any name into words, which may give it an age: old, current or new. Names whose words are all known choose the columns.
+If the newer comes first among other words, the line may be a redirect, as `New_Testament Old_Testament` is. With text ids in text or CSV it is then refused; elsewhere it can only be a header. A table with two readings, such as `id,old_path,new_url`, is refused too.
 
-**Test.** The case of this name is expected to fail.
+**Test.** In `AmbiguousTextTest`: `redirectsLeadFromTheOldColumnToTheNew`, `newBeforeOldAmongUnknownWordsIsAHeaderOnlyIfItCannotBeARedirect` and `redirectsWithTwoPossibleStartsAreRefused`, seen to fail without the fix, and the case of this name.
+
+**Cost.** With text ids, `new_sku,old_sku` must be renamed, and a first redirect such as `New_Delhi Delhi` needs the line `from to` above it. Names with digits or slashes, or in another language, give no direction, and are read in order.

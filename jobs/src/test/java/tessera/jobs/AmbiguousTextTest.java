@@ -37,6 +37,21 @@ class AmbiguousTextTest {
         "new,old~3,2",
         "new_address,old_address~3,2",
         "current_link,legacy_link~3,2",
+        "New Address,Old Address~3,2",
+        "newPath,oldPath~3,2",
+        "NEW_PAGE_PATH,OLD_PAGE_PATH~3,2",
+        "newslug,oldslug~3,2",
+        "New Location,Old Location~3,2",
+        "New URL,Original Path~3,2",
+        "Destination Path,Source Path~3,2",
+        "new_path,path~3,2",
+        "new_url,current_url~3,2",
+        "current_url,new_url~2,3",
+        "url,current_url~2,3",
+        "moved_to,moved_from~3,2",
+        "id,New Address,Old Address~7,3,2",
+        "url,title,final_url~2,Home,3",
+        "from,to,old_title,new_title~2,3,a,b",
         "canonical,url~3,2",
         "finalUrl,status,originalUrl~3,301,2",
         "old_url,new_url~2,3"
@@ -46,6 +61,49 @@ class AmbiguousTextTest {
 
     assertThat(rank("links --ids text --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
     assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "new_sku,old_sku",
+        "New_Testament,Old_Testament",
+        "new-item,old-article",
+        "newSku,sku"
+      })
+  void newBeforeOldAmongUnknownWordsIsAHeaderOnlyIfItCannotBeARedirect(String line) {
+    tester.file("links", "1 2\n").file("moved.csv", line + "\n3,2\n");
+    tester.file("named.csv", "from,to\n" + line + "\n2,3\n");
+
+    assertThatThrownBy(() -> rank("links --ids text --redirects moved.csv"))
+        .hasMessageContainingAll("moved.csv", "from and to");
+    assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
+    assertThat(rank("links --ids text --redirects named.csv").byKey()).containsOnlyKeys("1", "3");
+  }
+
+  @Test
+  void redirectsWithTwoPossibleStartsAreRefused() {
+    tester.file("links", "1 2\n").file("moved.csv", "id,old_path,new_url\n7,2,3\n");
+
+    assertThatThrownBy(() -> rank("links --redirects moved.csv"))
+        .hasMessageContaining("from and to");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "New_York New_York_City",
+        "Final_Four Basketball",
+        "Old_Delhi New_Delhi",
+        "new.example.com old.example.com",
+        "/new/path /old/path",
+        "Newcastle Oldham"
+      })
+  void firstRedirectMayHaveWordsForNewAndOld(String line) {
+    String[] ids = line.split(" ", 2);
+    tester.file("links", "a " + ids[0] + "\n").file("moved", line + "\n");
+
+    assertThat(rank("links --ids text --redirects moved").byKey()).containsOnlyKeys("a", ids[1]);
   }
 
   @ParameterizedTest

@@ -10,6 +10,10 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.FileInput;
+import tessera.api.Job;
+import tessera.api.Output;
+import tessera.api.Records;
 import tessera.jobs.dedup.Dedup;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.pagerank.PageRank;
@@ -42,12 +46,35 @@ class ExportedFilesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"'Heroes'", "'a'_#_'b'", "'#", "'", "''", "'''", "'#''"})
+  @ValueSource(strings = {"'Heroes'", "'a'_#_'b'", "'#", "'", "'''", "'#''"})
   void otherQuotesStay(String spelling) {
     String id = spelling.replace('\'', '"');
     tester.file("links.tsv", "a\t" + id + "\n");
 
     assertThat(rank("links.tsv")).containsOnlyKeys("a", id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"links.tsv", "links.txt"})
+  void emptyStringIsNoPage(String name) {
+    tester.file(name, "a\tb\nb\t\"\"\r\n\"\"\tc\n");
+
+    assertThatThrownBy(() -> rank(name)).hasMessageContaining(":2: expected an id");
+    assertThat(rank(name + " --max-bad-records 2")).containsOnlyKeys("a", "b");
+  }
+
+  @Test
+  void emptyStringIsARowWithoutLinks() {
+    tester.file("rows.tsv", "a\tb c\nb\t\"\"\r\nd\t\"\"").file("plain", "a b c\nb\nd\n");
+
+    assertThat(rank("rows.tsv --rows")).isEqualTo(rank("plain --rows"));
+  }
+
+  @Test
+  void emptyStringIsNoNull() {
+    tester.file("links.tsv", "src\tdst\trel\na\tb\t\"\"\nc\td\t\ne\tf\tx\n");
+
+    assertThat(rank("links.tsv --header --where rel=''")).containsOnlyKeys("a", "b");
   }
 
   @Test
@@ -234,6 +261,37 @@ class ExportedFilesTest {
     assertThat(dedup("d.tsv")).containsExactly("1 1");
   }
 
+  private List<String> readBeside(String options) {
+    Job job =
+        (tables, given) -> {
+          var side =
+              Records.declare(
+                  tables,
+                  "side",
+                  Records.columns(
+                      FileInput.of(given.location("--side")),
+                      List.of("key", "value"),
+                      row -> row.getString(0)));
+          Output output = tables.output();
+          var read =
+              tables.kernel(
+                  "read", own -> own.of(side).forEach(key -> own.of(output).add(key).endLine()));
+          return controller -> controller.pass(read);
+        };
+    return tester.run(() -> job, ("--side " + options).split(" ")).lines();
+  }
+
+  @Test
+  void commentOptionSettlesAnInputThatTakesNoOptions() {
+    tester.file("side.tsv", "#Country\tCode\nFrance\tfr\n").file("side.csv", "#1,a\n");
+
+    assertThatThrownBy(() -> readBeside("side.tsv")).hasMessageContaining("--comment '#'");
+    assertThat(readBeside("side.tsv --comment #")).containsExactly("France");
+    assertThat(readBeside("side.csv --comment #")).containsExactly("#1");
+    assertThatThrownBy(() -> readBeside("side.tsv --comment %"))
+        .hasMessageContaining("unknown option --comment");
+  }
+
   @Test
   void ordinaryCommentsNeedNoOption() {
     tester.file("d.tsv", "#id\ttext\n# a\tb\n##a\tb\n#made today\n1\tone\n#\n");
@@ -258,7 +316,12 @@ class ExportedFilesTest {
         ",0,1~0,3,4~1,5,6 --columns 1..2",
         "0,1,label~0.5,2.5,a~1.5,2.5,b --columns 0..1",
         "id,0,1~a,0.5,2.5~b,1.5,2.5 --ids text",
-        "0,1,2~120,7,31~4,200,18 --csv"
+        "0,1,2~120,7,31~4,200,18 --csv",
+        "1,2,3~0.5,2.5,1.0~1.5,2.5,1.0 --csv",
+        "2,3,4,5~0.5,2.5,1.0,7~1.5,2.5,1.0,8 --csv",
+        "0,1,3~0.5,2.5,1.0~1.5,2.5,1.0 --csv",
+        ",1,2~0,0.5,2.5~1,1.5,2.5 --columns 0,1..2",
+        "1,2,3,4,5,6~0,0,255,17,0,0~0,9,200,0,0,0 --csv"
       })
   void numberedHeaderIsRefusedWhateverColumnsAreChosen(String example) {
     String[] parts = example.split(" ", 2);
@@ -273,6 +336,12 @@ class ExportedFilesTest {
       strings = {
         "0,1.0,2~0.5,2.5,1.0~1.5,2.5,1.0 --columns 0..2",
         "0,1~100,100~1,0 --columns 0..1",
+        "1,2~1.5,1.8~5,8 --csv",
+        "1,2~10,11~12,13 --csv",
+        "1,2,3~4,5,6~7,8,9 --csv",
+        "1,2,3,4,5~6,7,8,9,10~11,12,13,14,15 --csv",
+        "3,7~0.5,2.5~1.5,2.5 --csv",
+        "1,2.0,3~0.5,2.5,1.0~1.5,2.5,1.0 --csv",
         "7,0,1~8,0.5,2.5~9,1.5,2.5 --columns 0,1..2",
         "a,0,1~b,1,0~c,20,20 --ids text"
       })

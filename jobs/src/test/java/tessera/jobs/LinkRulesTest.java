@@ -170,8 +170,8 @@ class LinkRulesTest {
   @Test
   void headerOfRedirectsThatSuggestsAnotherOrderIsRefused() {
     assertThatThrownBy(
-            () -> headerOfRedirectsIsUnderstoodAsThatOfLinksIs("moved_to,moved_from~new,old"))
-        .hasMessageContaining("moved_to");
+            () -> headerOfRedirectsIsUnderstoodAsThatOfLinksIs("went_to,went_from~new,old"))
+        .hasMessageContaining("went_to");
   }
 
   @Test

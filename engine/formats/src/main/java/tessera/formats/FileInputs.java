@@ -29,7 +29,9 @@ public final class FileInputs implements InputProvider, SavedForm.Provider {
       case Records<?> records -> {
         boolean broadcast =
             job.allBroadcasts().stream().anyMatch(each -> each.input().index() == records.index());
-        yield Optional.of(new RecordTable<>(records, broadcast, environment.files(), local));
+        yield Optional.of(
+            new RecordTable<>(
+                records, broadcast, job.confirmsComments(), environment.files(), local));
       }
       case Points points ->
           Optional.of(new PointTable(points, job.allInputs(), environment.files(), local));
@@ -55,7 +57,7 @@ public final class FileInputs implements InputProvider, SavedForm.Provider {
   @Override
   public Optional<SavedForm> formOf(Input<?> handle, Declarations job) {
     return switch (handle) {
-      case Records<?> records -> Optional.of(new RecordForm<>(records));
+      case Records<?> records -> Optional.of(new RecordForm<>(records, job.confirmsComments()));
       case Points points -> Optional.of(new PointForm(points));
       default -> Optional.empty();
     };

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -107,6 +108,14 @@ public final class Arguments implements Options, AddedOptions {
       toInfer.put(name, infer);
     }
     return given;
+  }
+
+  /** Whether an option is given with just this value, and so is taken. Any other stays unused. */
+  boolean takes(String name, String value) {
+    boolean given =
+        words.contains(name + "=" + value)
+            || Collections.indexOfSubList(words, List.of(name, value)) >= 0;
+    return given && optionalTexts(name).contains(value);
   }
 
   /** The further arguments that the job wanted to have found in its files. May block. */

@@ -29,6 +29,8 @@ import tessera.protocol.JobSpec;
  *
  * @param allOutputs the main output and then the named ones, or none
  * @param heapValues the names of the broadcasts, replicas and derived values
+ * @param confirmsComments whether {@code --comment '#'} is given. That also settles a doubt about a
+ *     comment in those records whose files take no options
  */
 public record Declarations(
     Program program,
@@ -44,7 +46,8 @@ public record Declarations(
     List<Output> allOutputs,
     List<String> heapValues,
     Optional<Published> published,
-    Optional<Keeping> keeping) {
+    Optional<Keeping> keeping,
+    boolean confirmsComments) {
   /**
    * The input of which the job leaves something in the cluster, and an aggregate that counts the
    * lines that become columns, if any do.

@@ -122,7 +122,10 @@ final class Declarer implements Tables {
             .flatMap(names -> names)
             .toList(),
         published,
-        keeping);
+        keeping,
+        inputs.stream().anyMatch(Records.class::isInstance)
+            && options instanceof Arguments given
+            && given.takes("--comment", "#"));
   }
 
   private Optional<Declarations.Keeping> keeping() {

@@ -60,6 +60,9 @@ abstract sealed class EdgeRecords implements RecordSink
   /** Whether the format has lists and types of its own. */
   boolean isTyped;
 
+  /** Whether {@code ""} is no id. Writers of TSV give that for a page without links. */
+  private boolean refusesEmptyIds;
+
   /** For each filter, the batch's columns that it sees. */
   private final List<int[]> filterColumns = new ArrayList<>();
 
@@ -156,6 +159,10 @@ abstract sealed class EdgeRecords implements RecordSink
       filterColumns.add(IntStream.concat(IntStream.of(0, 1), own).toArray());
     }
     isTyped = schema.isTyped();
+    refusesEmptyIds =
+        schema.format() == Schema.Format.TEXT
+            && !rules.isEarlier()
+            && (kind.areEdges() || kind == Columns.VERTICES);
     needsThirdField = selection.fewestFields() > 2;
     plainCsv =
         kind.areEdges()
@@ -175,17 +182,18 @@ abstract sealed class EdgeRecords implements RecordSink
 
   private List<String> requestedOf(Schema schema) {
     List<String> all = schema.fields().stream().map(Schema.Field::name).toList();
-    return endsOfRedirect(all)
+    return asRedirects(all)
+        .flatMap(columns -> columns.ends(schema, hasNumericIds()))
         .map(ends -> ends.stream().map(all::get).toList())
         .orElse(split.settings().columns());
   }
 
   /** Redirects are the edges for which no option gives the header or the columns. */
-  private Optional<List<Integer>> endsOfRedirect(List<String> header) {
+  private Optional<RedirectColumns> asRedirects(List<String> header) {
     return kind.areEdges()
             && split.settings().header() == FileInput.Header.DETECTED
             && split.settings().columns().isEmpty()
-        ? EdgeColumnNames.oldAndNew(header)
+        ? Optional.of(new RedirectColumns(header))
         : Optional.empty();
   }
 
@@ -213,13 +221,10 @@ abstract sealed class EdgeRecords implements RecordSink
 
   @Override
   public final boolean knowsHeader(List<String> names) {
-    // "old new" may well be a record, and does no harm as one if it is not.
     return !rules.isEarlier()
         && (kind.areEdges()
             ? EdgeColumnNames.nameBothEnds(names)
-                || endsOfRedirect(names)
-                    .filter(ends -> names.size() > 2 || ends.getFirst() > 0)
-                    .isPresent()
+                || asRedirects(names).filter(RedirectColumns::mayBeHeader).isPresent()
             : names.size() == 1 && EdgeColumnNames.namesIds(names.getFirst()));
   }
 
@@ -381,7 +386,8 @@ abstract sealed class EdgeRecords implements RecordSink
 
   private void requireId(RecordBatch batch, int record, int index) {
     column = index;
-    if (batch.column(index).missing[record]) {
+    RecordBatch.Column ids = batch.column(index);
+    if (ids.missing[record] || (refusesEmptyIds && ids.starts[record] == ids.ends[record])) {
       throw new BadRecordException("an id");
     }
   }

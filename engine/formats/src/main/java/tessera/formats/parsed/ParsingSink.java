@@ -22,13 +22,22 @@ import tessera.formats.records.ValueType;
 /** Passes the records of one split through a job's parser, and on to a visitor. */
 class ParsingSink<T> implements RecordSink {
   private final Records.Source<T> source;
+  private final boolean confirmsComments;
   private final Runnable beforeBatch;
   private final Consumer<? super T> visitor;
   private RecordForm.Header header = new RecordForm.Header("", List.of());
   private boolean refusesOpenQuotes;
   private boolean recordsMayLackLast;
 
-  ParsingSink(Records.Source<T> source, Runnable beforeBatch, Consumer<? super T> visitor) {
+  /**
+   * @param confirmsComments whether a comment is skipped even if it could be a record
+   */
+  ParsingSink(
+      Records.Source<T> source,
+      boolean confirmsComments,
+      Runnable beforeBatch,
+      Consumer<? super T> visitor) {
+    this.confirmsComments = confirmsComments;
     this.source = source;
     this.beforeBatch = beforeBatch;
     this.visitor = visitor;
@@ -77,12 +86,12 @@ class ParsingSink<T> implements RecordSink {
     var fields =
         new BatchFields(header.file(), names, batch, IntStream.range(0, names.size()).toArray());
     fields.moveTo(0);
-    if (!namesColumn(fields) && parses(fields)) {
+    if (!confirmsComments && !namesColumn(fields) && parses(fields)) {
       // A file whose header is detected is a list beside the input, to which no option need apply.
       String advice =
           source.files().header() == FileInput.Header.DETECTED
               ? "put a space after the # if it is a comment, or else use commas and name the file *.csv"
-              : "add --comment '#' if such lines are comments, or --comment with a character that starts no line if they are records";
+              : "if such lines are comments, add --comment '#' or put a space after the #; if they are records, use a *.csv, or for --input add --comment with a character that starts no line";
       throw new BadInputException(
           "%s: the line %s may be a comment or a record; %s"
               .formatted(batch.placeOf(header.file(), 0), batch.show(0), advice));

@@ -42,8 +42,10 @@ public final class RecordForm<T> implements SavedForm {
   record Header(String file, List<String> names) {}
 
   private final Records<T> records;
+  private final boolean confirmsComments;
 
-  public RecordForm(Records<T> records) {
+  public RecordForm(Records<T> records, boolean confirmsComments) {
+    this.confirmsComments = confirmsComments;
     this.records = records;
   }
 
@@ -54,7 +56,8 @@ public final class RecordForm<T> implements SavedForm {
 
   @Override
   public Parser parser(FileStore store, LocalFiles localFiles) {
-    RecordTable<T> table = new RecordTable<>(records, store, localFiles);
+    RecordTable<T> table =
+        new RecordTable<>(records, /* broadcast= */ false, confirmsComments, store, localFiles);
     RecordFiles files = new RecordFiles(store);
     return new Parser() {
       @Override
@@ -98,7 +101,7 @@ public final class RecordForm<T> implements SavedForm {
     private boolean begun;
 
     SavingSink(SavedBlocks frame, TaskThread thread) {
-      super(records.source(), thread::checkAborted, _ -> {});
+      super(records.source(), confirmsComments, thread::checkAborted, _ -> {});
       this.frame = frame;
     }
 

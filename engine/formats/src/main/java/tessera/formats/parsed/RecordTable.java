@@ -65,6 +65,7 @@ public final class RecordTable<T> implements KernelInput {
 
   private final Records<T> records;
   private final boolean broadcast;
+  private final boolean confirmsComments;
   private final RecordFiles files;
   private final LocalFiles localFiles;
 
@@ -73,12 +74,17 @@ public final class RecordTable<T> implements KernelInput {
   private volatile @Nullable LocalFile cache;
 
   public RecordTable(Records<T> records, FileStore store, LocalFiles localFiles) {
-    this(records, /* broadcast= */ false, store, localFiles);
+    this(records, /* broadcast= */ false, /* confirmsComments= */ false, store, localFiles);
   }
 
   /** Of a table that the job broadcasts, the driver takes a checksum for {@link #scanAll}. */
   public RecordTable(
-      Records<T> records, boolean broadcast, FileStore store, LocalFiles localFiles) {
+      Records<T> records,
+      boolean broadcast,
+      boolean confirmsComments,
+      FileStore store,
+      LocalFiles localFiles) {
+    this.confirmsComments = confirmsComments;
     this.broadcast = broadcast;
     this.records = records;
     this.localFiles = localFiles;
@@ -109,7 +115,8 @@ public final class RecordTable<T> implements KernelInput {
             steps.placement().partitions(),
             MIN_SPLIT_BYTES);
     if (!files.files().rules().isEarlier()) {
-      ParsingSink<T> sink = new ParsingSink<>(records.source(), () -> {}, _ -> {});
+      ParsingSink<T> sink =
+          new ParsingSink<>(records.source(), confirmsComments, () -> {}, _ -> {});
       FormatOption.requireUsed(input(), scan.splits(), split -> files.kindOf(split, sink));
       Optional<TableCheck.Absence> absence =
           TableCheck.absent(files, scan.splits(), sink.namedColumns(), sink);
@@ -155,7 +162,8 @@ public final class RecordTable<T> implements KernelInput {
             }
           };
       files.sample(
-          List.of(splits.get(index)), new ParsingSink<>(records.source(), () -> {}, measure));
+          List.of(splits.get(index)),
+          new ParsingSink<>(records.source(), /* confirmsComments= */ true, () -> {}, measure));
     }
     return new InputEstimate(counts, Math.round(count * sizes.getAverage()), 0, 0);
   }
@@ -164,7 +172,8 @@ public final class RecordTable<T> implements KernelInput {
   public static <T> void read(
       Records.Source<T> source, RecordFiles files, Consumer<? super T> visitor) throws IOException {
     for (Split split : files.split(source.files(), Scan.MAX_SPLIT_BYTES)) {
-      files.read(split, new ParsingSink<>(source, () -> {}, visitor));
+      files.read(
+          split, new ParsingSink<>(source, /* confirmsComments= */ false, () -> {}, visitor));
     }
   }
 
@@ -230,7 +239,7 @@ public final class RecordTable<T> implements KernelInput {
   /** Reads a split as {@link #parse} does, without the job's parser. */
   private int checksumOf(Split split, Runnable eachBatch) throws IOException {
     RecordSink sink =
-        new ParsingSink<>(records.source(), eachBatch, _ -> {}) {
+        new ParsingSink<>(records.source(), confirmsComments, eachBatch, _ -> {}) {
           @Override
           public void accept(RecordBatch batch) {
             eachBatch.run();
@@ -242,7 +251,9 @@ public final class RecordTable<T> implements KernelInput {
   private RecordFiles.Result parse(Split split, TaskThread thread, Consumer<? super T> visitor)
       throws IOException {
     thread.checkAborted();
-    return files.read(split, new ParsingSink<>(records.source(), thread::checkAborted, visitor));
+    return files.read(
+        split,
+        new ParsingSink<>(records.source(), confirmsComments, thread::checkAborted, visitor));
   }
 
   private FileInput input() {

@@ -111,7 +111,9 @@ final class SavedRecordTable<T> extends PartTable<Optional<EncodedRecords<T>>> {
   private void parseFrame(
       int partition, long start, long end, TaskThread thread, Consumer<? super T> visitor)
       throws IOException {
-    ParsingSink<T> sink = new ParsingSink<>(records.source(), thread::checkAborted, visitor);
+    ParsingSink<T> sink =
+        new ParsingSink<>(
+            records.source(), /* confirmsComments= */ true, thread::checkAborted, visitor);
     SavedBlocks.read(
         parts.read(partition, start, end),
         new SavedBlocks.Visitor() {

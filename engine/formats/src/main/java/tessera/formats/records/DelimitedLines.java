@@ -86,10 +86,11 @@ final class DelimitedLines implements LineParser {
       log.addText(base + start, selection.layout(), text, start, next);
       return next;
     }
+    // In this order, since an empty string in quotes is no null.
+    fill(text, next);
     if (unquotes) {
       unquote(text, first);
     }
-    fill(text, next);
     batch.addLine(base + start, start, next, fields);
     return next;
   }
@@ -103,6 +104,11 @@ final class DelimitedLines implements LineParser {
               || text[fields.ends[field]] == '\t'
               || (start > line && text[start - 1] == '\t'))) {
         fields.unquote(text, field);
+        for (int i = 0; i < columns.length; i++) {
+          if (columns[i] == field) {
+            batch.column(i).starts[batch.count()] = fields.starts[field];
+          }
+        }
       }
     }
   }

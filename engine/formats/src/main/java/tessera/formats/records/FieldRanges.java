@@ -87,8 +87,8 @@ final class FieldRanges {
   /**
    * Unquotes a field of TSV in place, so that it ends where it did, and returns its start. DuckDB
    * quotes what has a {@code #}. It and pandas also quote what has a quote, which they double, and
-   * Spark puts a backslash before that. No field is well formed in both ways. No such writer gives
-   * {@code "Heroes"}, so that stays.
+   * Spark puts a backslash before that. The empty string is {@code ""}. No field is well formed in
+   * both ways. No such writer gives {@code "Heroes"}, so that stays.
    *
    * @param always whether the writer quotes every field
    */
@@ -103,7 +103,7 @@ final class FieldRanges {
     boolean added =
         hasQuote
             ? escapesAllQuotes(text, first, last, escape)
-            : always || ByteSearch.indexOf(text, first, last, (byte) '#') < last;
+            : always || first == last || ByteSearch.indexOf(text, first, last, (byte) '#') < last;
     if (!added) {
       return start;
     }
