@@ -59,6 +59,11 @@ public record JobSpec(
   /** No jar with a class in it is this short. */
   private static final int DIGEST_BYTES = 32;
 
+  /** Release 0.2.0 recorded the cluster's store as that was written. */
+  public JobSpec {
+    store = Locations.plain(store);
+  }
+
   /** A job whose client has not looked at its paths. */
   public JobSpec(
       String name,

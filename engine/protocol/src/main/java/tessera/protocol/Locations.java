@@ -21,6 +21,18 @@ public final class Locations {
     return directory.replaceFirst("(?<=[^/])/+$", "").replaceFirst("^s3a:", "s3:");
   }
 
+  /**
+   * An absolute path without a scheme or needless slashes, since only that is known for one that
+   * needs a mount. Anything else as it is.
+   */
+  public static String plain(String location) {
+    String path = location.replaceFirst("^file:(//(?i:localhost)?)?(?=/)", "");
+    boolean namesHost = location.startsWith("file://") && path.equals(location.substring(5));
+    return path.startsWith("/") && !namesHost
+        ? path.replaceAll("/+", "/").replaceFirst("(?<=.)/$", "")
+        : location;
+  }
+
   /** The path in a location that is no {@linkplain #isUri URI}. It may be relative. */
   public static String withoutScheme(String location) {
     String path = location.replaceFirst("^file:(//(?i:localhost)(?=/)|//|(?=/))", "");

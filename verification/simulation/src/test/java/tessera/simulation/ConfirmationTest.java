@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Controller;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
+import tessera.core.metadata.JobMetadata;
 import tessera.core.store.StoreCopy;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -161,6 +162,89 @@ class ConfirmationTest extends CountingCluster {
     world.eventQueue().runFor(30 * SECOND);
     assertThat(((Reply.Tables) ask(new Request.ListVersions("table"))).tables().getFirst().copies())
         .isEqualTo(3);
+  }
+
+  @Test
+  void upgradeGivesTheClustersStoreToAJobThatBeganBeforeThereWereStores() {
+    serveWithInput(ServingCluster::onGraph);
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    byte[] old = Wire.encode(JobMetadata.Context.class, new JobMetadata.Context(false, "", false));
+    cluster
+        .ensemble()
+        .metadata()
+        .replaceAll((key, value) -> key.startsWith("context-") ? old : value);
+    upgradeWithADefaultStore();
+    ask(adding(3, "later"));
+    restart();
+    ask(adding(4, "last"));
+
+    replaceAll(true);
+
+    assertThat(get("job")).isEqualTo(107);
+  }
+
+  @Test
+  void batchJobThatSpansTheUpgradePublishesInTheClustersStore() {
+    Submission job = submit(counting(0).withArguments(List.of("--publish=table")));
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    upgradeWithADefaultStore();
+    await(() -> job.state().stopped());
+
+    replaceAll(true);
+
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(((Reply.Tables) ask(new Request.ListVersions("table"))).tables().getFirst().copies())
+        .isEqualTo(3);
+    assertThat(world.shared().exists(STORE + "/count-1.job")).isFalse();
+  }
+
+  private void upgradeWithADefaultStore() {
+    OldStore.setFormat(cluster, 9);
+    cluster.setDefaultStore(STORE);
+    cluster.machines().forEach(cluster::start);
+  }
+
+  @Test
+  void jobThatALeaderWithoutTheMountAdmittedWaitsForItAndGoesOn() {
+    Machine leader = cluster.controllers().getFirst();
+    leader.unmount(STORE);
+    cluster.offer(
+        "job",
+        () ->
+            (tables, _) -> {
+              serveCounts(tables);
+              return Controller::serveForever;
+            });
+    Submission job = new Submission(cluster, spec(List.of()).withStore(STORE));
+    job.machine().unmount(STORE);
+    job.submit();
+    await(job::accepted);
+    List<Reply> early = new ArrayList<>();
+    client.ask(adding(100, "first"), early::add);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(early).noneMatch(Reply.Served.class::isInstance);
+    assertThat(status().toString()).contains("and the leader see different directories");
+
+    leader.setMounted(true);
+    ask(adding(100, "first"));
+    replaceAll(true);
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void workerWithoutTheMountWritesNothingInADirectoryThatWasLeftUnderIt() {
+    List<Machine> lacking = cluster.workers().subList(0, WORKERS - 1);
+    for (Machine worker : lacking) {
+      worker.unmount(STORE);
+      worker.disk().makeDirectory(STORE + "/job-1.job");
+    }
+    serveOneKey();
+
+    lacking.forEach(worker -> assertThat(worker.disk().filesUnder(STORE)).isEmpty());
+    replaceAll(true);
+    assertThat(get("job")).isEqualTo(100);
   }
 
   /** A worker beside the leader would take that directory for the store's. */

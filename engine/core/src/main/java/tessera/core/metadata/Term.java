@@ -235,9 +235,14 @@ public final class Term {
 
   /** Writes the changes, and makes them to what was inherited too. */
   public void convert(Changes changes) {
+    amend(changes);
+    write(changes);
+  }
+
+  /** Makes the changes to what was inherited, for this term alone. */
+  public void amend(Changes changes) {
     entries.putAll(changes.puts);
     entries.keySet().removeAll(changes.deletes);
-    write(changes);
   }
 
   public void finishConversion() {

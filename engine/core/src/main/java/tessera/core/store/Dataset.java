@@ -138,7 +138,11 @@ public final class Dataset {
     if (storeCopies.isEmpty()) {
       addCopy(directory, volumes);
     } else {
-      volumesOf(directory, volumes).ifPresent(known -> storeCopies.getFirst().volumes = known);
+      StoreCopy copy = storeCopies.getFirst();
+      // The job may have been admitted before the store was mounted.
+      volumesOf(directory, volumes)
+          .filter(known -> !PathCheck.lacksMount(known, copy.volumes, copy.location()))
+          .ifPresent(known -> copy.volumes = known);
     }
   }
 

@@ -12,6 +12,7 @@ import tessera.protocol.EpochMessage.ExpectedFile;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
 import tessera.protocol.SavedFileName;
+import tessera.protocol.Volumes;
 
 /** One look at saved files in shared storage, which the leader or a worker can take. */
 public sealed interface Inspection {
@@ -60,8 +61,11 @@ public sealed interface Inspection {
   /**
    * A {@link Sweep} and a {@link Listing} of a {@link StoreCopy}'s directory, which it makes if
    * need be.
+   *
+   * @param volumes those on the way to the store. A leader that lacked the mount may have left the
+   *     directory's parent on this machine's own disk
    */
-  record Upkeep(Message.Retention retention, int fork, List<ExpectedFile> expected)
+  record Upkeep(Message.Retention retention, int fork, List<ExpectedFile> expected, Volumes volumes)
       implements Inspection {
     @Override
     public int size() {
@@ -74,7 +78,8 @@ public sealed interface Inspection {
       String location = directory.location();
       if (files.describe(location).isEmpty()) {
         String parent = StoreLayout.parentOf(location);
-        if (new DatasetDirectory(files, parent).mayLackItsMount()) {
+        if (new DatasetDirectory(files, parent).mayLackItsMount()
+            || PathCheck.lacksMount(files, volumes, StoreLayout.storeOf(location))) {
           throw new IOException(
               "cannot see " + parent + "; mount it on every worker, or make it again");
         }
@@ -89,8 +94,12 @@ public sealed interface Inspection {
     }
   }
 
-  /** Looks for the directory that a file is to be written in. */
-  record Presence(SavedFileName file) implements Inspection {
+  /**
+   * Looks for the directory that a file is to be written in.
+   *
+   * @param excusing a machine that lacks their mount of the directory's parent does not miss it
+   */
+  record Presence(SavedFileName file, Volumes excusing) implements Inspection {
     @Override
     public int size() {
       return 1;
@@ -98,7 +107,11 @@ public sealed interface Inspection {
 
     @Override
     public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
-      return directory.mayLackItsMount() ? List.of(file) : List.of();
+      String parent = StoreLayout.parentOf(directory.location());
+      return directory.mayLackItsMount()
+              && !PathCheck.lacksMount(directory.files(), excusing, parent)
+          ? List.of(file)
+          : List.of();
     }
   }
 

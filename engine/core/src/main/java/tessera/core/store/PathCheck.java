@@ -1,10 +1,12 @@
 package tessera.core.store;
 
+import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import tessera.core.spi.FileStore;
 import tessera.core.task.Ticks;
 import tessera.internal.volume.Volume;
 import tessera.protocol.Member;
@@ -33,9 +35,46 @@ public final class PathCheck {
 
   /** {@code maker} names the machine that made the directory, for messages. */
   public PathCheck(Store store, String directory, String maker) {
+    this(store, directory, maker, Volumes.NONE);
+  }
+
+  private PathCheck(Store store, String directory, String maker, Volumes excusing) {
     this.store = store;
     this.maker = maker;
-    look = new FileCopier.Inspect(directory, new Inspection.Presence(ANY_FILE));
+    look = new FileCopier.Inspect(directory, new Inspection.Presence(ANY_FILE, excusing));
+  }
+
+  /**
+   * For a directory that the leader has made in a store. Not every worker needs a store, so one
+   * that {@linkplain #lacksMount lacks the leader's mount} counts as finding it.
+   */
+  static PathCheck ofStore(Store store, String directory, Volumes seenByLeader) {
+    return new PathCheck(store, directory, "the leader", seenByLeader);
+  }
+
+  /**
+   * Whether a machine has found its own disk on the way to a directory, where another file system
+   * is expected that is mounted nearer to it.
+   */
+  static boolean lacksMount(Volumes found, Volumes expected, String directory) {
+    Volume wanted = expected.byDirectory().get(directory);
+    List<String> paths = Volumes.upFrom(directory);
+    for (int up = 0; wanted != null && up < paths.size(); up++) {
+      Volume own = found.byDirectory().get(paths.get(up));
+      if (own != null) {
+        return !own.shared()
+            && (up > 0 || own.inode() != wanted.inode())
+            && up + own.depth() > wanted.depth();
+      }
+    }
+    return false;
+  }
+
+  /** The same for this machine. On a task. */
+  static boolean lacksMount(FileStore files, Volumes expected, String directory)
+      throws IOException {
+    return expected.byDirectory().containsKey(directory)
+        && lacksMount(Volumes.above(List.of(directory), files.mounts()), expected, directory);
   }
 
   /** A directory on a network file system lies under no bare mount point, and needs none. */
@@ -57,6 +96,13 @@ public final class PathCheck {
   public boolean isFoundByAll() {
     return missing.isEmpty()
         && store.staying().stream().allMatch(worker -> finding.contains(worker.name()));
+  }
+
+  /** Whether none has missed it, and only a minority has yet to answer. */
+  boolean isFoundByMost() {
+    List<Member> workers = store.staying();
+    long finders = workers.stream().filter(worker -> finding.contains(worker.name())).count();
+    return missing.isEmpty() && 2 * finders > workers.size();
   }
 
   public boolean isFoundByNone() {

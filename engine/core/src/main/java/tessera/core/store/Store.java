@@ -53,7 +53,7 @@ public final class Store {
   Optional<StoreDirectories> directories = Optional.empty();
   Consumer<Member> askForHeartbeat = _ -> {};
 
-  /** By the directory that each is to make. */
+  /** By the location of their store. */
   final Map<String, StoreProbe> probes = new TreeMap<>();
 
   /** The last tick at which no worker had given notice. */

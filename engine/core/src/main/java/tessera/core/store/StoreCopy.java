@@ -15,6 +15,8 @@ import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
 import tessera.core.task.Ticks;
+import tessera.internal.volume.Volume;
+import tessera.protocol.Locations;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.SavedFileName;
@@ -61,6 +63,10 @@ public final class StoreCopy {
       long atNanos,
       @Since(10) Volumes volumes,
       @Since(10) boolean complete) {
+    public Recorded {
+      directory = Locations.plain(directory);
+    }
+
     /** Of a copy that has yet to be made. */
     public static Recorded empty(long dataset, String directory, Volumes volumes) {
       return new Recorded(dataset, directory, Optional.empty(), 0, volumes, false);
@@ -94,6 +100,10 @@ public final class StoreCopy {
   /** Those of the record, unless that has none. */
   Volumes volumes;
 
+  /** Present until the first copy may be made. */
+  private Optional<StoreProbe> probe = Optional.empty();
+
+  private final long begunTick;
   private boolean removing;
   private boolean removed;
   private long removalTick;
@@ -116,6 +126,18 @@ public final class StoreCopy {
     upkeep = new StoreUpkeep(store, dataset, this);
     caughtUpTick = store.clock.now();
     revealed = recorded.complete ? 0 : store.nextStamp();
+    begunTick = store.clock.now();
+    String location = StoreLayout.storeOf(recorded.directory);
+    Volume volume = volumes.byDirectory().get(location);
+    if (recorded.copy.isEmpty()
+        && location.startsWith("/")
+        && (volume == null || !volume.shared())) {
+      probe =
+          store.directories.map(
+              each ->
+                  store.probes.computeIfAbsent(
+                      location, _ -> new StoreProbe(store, each, location)));
+    }
   }
 
   public String directory() {
@@ -242,13 +264,12 @@ public final class StoreCopy {
 
   /** What holds the copy up, or empty. */
   public String problem() {
-    if (!upkeep.isUnreachable()) {
-      return pass.map(each -> each.transfer.problem()).orElse("");
+    if (probe.isPresent()) {
+      return probe.get().problem();
     }
-    return Optional.ofNullable(store.probes.get(parent()))
-        .map(StoreProbe::problem)
-        .filter(problem -> !problem.isEmpty() && lastCopy().isEmpty())
-        .orElse("the workers cannot use " + directory() + "; the leader's log says why");
+    return upkeep.isUnreachable()
+        ? "the workers cannot use " + directory() + "; the leader's log says why"
+        : pass.map(each -> each.transfer.problem()).orElse("");
   }
 
   /** For whatever is waiting for it. */
@@ -354,7 +375,19 @@ public final class StoreCopy {
       upkeep.listSoon();
     }
     listenToWriters();
-    upkeep.tick();
+    probe.flatMap(each -> each.prove(volumes, begunTick)).ifPresent(this::proven);
+    if (probe.isEmpty()) {
+      upkeep.tick();
+    }
+  }
+
+  /** No admission has made the parent if an upgrade gave it the store, or the mount came later. */
+  private void proven(Volumes found) {
+    probe = Optional.empty();
+    if (!found.equals(volumes)) {
+      volumes = found;
+      remakeParent();
+    }
   }
 
   /** Goes on without waiting for a tick. */
@@ -495,7 +528,8 @@ public final class StoreCopy {
         lastCopy().stream()
             .flatMap(copy -> copy.files().stream())
             .map(file -> file.expectedOn(SavedFile.SHARED))
-            .toList());
+            .toList(),
+        volumes.only(location()::equals));
   }
 
   /** A record of format 9 has no volumes, and needs them once the store has been emptied. */
@@ -514,24 +548,9 @@ public final class StoreCopy {
 
   /** The store may have been emptied. A job that is ending removes that directory itself. */
   void remakeParent() {
-    if (dataset.toCopy().isEmpty()) {
-      return;
-    }
-    if (volumes.byDirectory().isEmpty() && lastCopy().isEmpty() && directory().startsWith("/")) {
-      // An upgrade gave it the store, so no admission has made the directories.
-      store.directories.ifPresent(
-          each ->
-              store
-                  .probes
-                  .computeIfAbsent(parent(), _ -> new StoreProbe(store, each, directory()))
-                  .begin());
-    } else {
+    if (dataset.toCopy().isPresent()) {
       store.directories.ifPresent(each -> each.remakeParentOf(directory(), volumes));
     }
-  }
-
-  private String parent() {
-    return StoreLayout.parentOf(directory());
   }
 
   /** A backup that has pinned the dataset may be reading from the store. */

@@ -1,20 +1,21 @@
 package tessera.core.store;
 
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.task.Ticks;
+import tessera.protocol.Member;
 import tessera.protocol.Volumes;
 
 /**
- * Makes the parent of copies whose store nothing is known of, as when an upgrade has given them
- * one. The leader may lack the mount, and a worker beside it would then take its disk for the
- * store. So a directory with a unique name must first pass the {@link PathCheck}. Runs on the event
- * loop.
+ * Shows that what the leader has at a store's path is the store. The leader may lack the mount, and
+ * a worker beside it would then take its disk for the store. So before a first copy, a directory
+ * with a unique name must pass the {@link PathCheck}. Runs on the event loop.
  *
  * <pre>
- * idle --begin--> making the probe --> checking --it has passed--> making the parent
- *   ^----------------removing the probe <--'---------------------------'
+ * idle --a copy needs a proof--> making the probe --> checking --> removing the probe --> idle
  * </pre>
  */
 final class StoreProbe {
@@ -23,48 +24,77 @@ final class StoreProbe {
   /** Then a new attempt forgets the workers that have gone, and sees a mount that has come. */
   private static final int CHECK_TICKS = 5 * Ticks.PER_SECOND;
 
-  private record Attempt(String probe, Volumes volumes, PathCheck check, long endTick) {}
+  private static final int RETRY_TICKS = 2 * Ticks.PER_SECOND;
+
+  private record Attempt(String probe, Volumes volumes, PathCheck check, long begunTick) {}
+
+  /** {@code allWereBack} says whether the workers that this leader inherited took part. */
+  private record Proof(Volumes volumes, long begunTick, Set<String> workers, boolean allWereBack) {}
 
   private final Store store;
   private final StoreDirectories directories;
-  private final String directory;
-  private boolean idle = true;
+  private final String location;
   private Optional<Attempt> checking = Optional.empty();
+  private Optional<Proof> proof = Optional.empty();
+  private long nextTick;
   private String problem = "";
 
-  /** The directory is that of any one of the copies. */
-  StoreProbe(Store store, StoreDirectories directories, String directory) {
+  StoreProbe(Store store, StoreDirectories directories, String location) {
     this.store = store;
     this.directories = directories;
-    this.directory = directory;
+    this.location = location;
   }
 
-  /** Why the last attempt failed, or empty. */
+  /** Why the last attempt was not enough, or empty. */
   String problem() {
     return problem;
   }
 
-  /** Does nothing while an attempt is under way. */
-  void begin() {
-    if (!idle) {
-      return;
+  /**
+   * What is on the way to the store, once that has been shown. Until then, call it at every tick.
+   *
+   * @param recorded what a leader saw there for the copy; none if an upgrade gave it the store
+   * @param sinceTick when the copy was begun or inherited
+   */
+  Optional<Volumes> prove(Volumes recorded, long sinceTick) {
+    Optional<Proof> usable =
+        proof.filter(
+            it ->
+                it.begunTick >= sinceTick
+                    || (it.volumes.equals(recorded) && it.workers.containsAll(workers())));
+    if (usable.filter(it -> PathCheck.lacksMount(it.volumes, recorded, location)).isPresent()) {
+      problem = "the leader lacks the file system of " + location + "; mount it there";
+    } else if (usable.filter(it -> !it.allWereBack && recorded.equals(Volumes.NONE)).isPresent()) {
+      // After an upgrade, the workers beside the leader may well be the first to return.
+      problem =
+          "too few workers are back to show that %s is the same on all; start them, or restart the leader if they are gone for good"
+              .formatted(location);
+    } else if (usable.isPresent()) {
+      return Optional.of(usable.get().volumes);
     }
-    idle = false;
-    String location = StoreLayout.storeOf(directory);
+    if (store.clock.now() >= nextTick && !store.staying().isEmpty()) {
+      begin();
+    }
+    return Optional.empty();
+  }
+
+  private void begin() {
+    nextTick = Long.MAX_VALUE;
+    long begunTick = store.clock.now();
     String probe = location + "/probe-" + Long.toHexString(store.nextStamp());
     directories.makeInStore(
         probe,
         Volumes.NONE,
         volumes -> {
-          var check = new PathCheck(store, probe, "the leader");
-          var attempt = new Attempt(probe, volumes, check, store.clock.now() + CHECK_TICKS);
+          var attempt =
+              new Attempt(probe, volumes, PathCheck.ofStore(store, probe, volumes), begunTick);
           if (PathCheck.isNeededFor(location, volumes)) {
             checking = Optional.of(attempt);
           } else {
-            pass(attempt);
+            pass(attempt, /* allWereBack= */ true);
           }
         },
-        this::end);
+        this::fail);
   }
 
   void tick() {
@@ -72,40 +102,44 @@ final class StoreProbe {
   }
 
   private void advance(Attempt attempt) {
-    attempt.check.advance(store.clock.now());
-    if (attempt.check.isFoundByAll() && hasEnoughWorkers()) {
-      pass(attempt);
-    } else if (store.clock.now() >= attempt.endTick
-        && (attempt.check.problem().isPresent() || !hasEnoughWorkers())) {
+    PathCheck check = attempt.check;
+    check.advance(store.clock.now());
+    boolean late = store.clock.now() - attempt.begunTick >= CHECK_TICKS;
+    int present = store.staying().size();
+    if (present >= store.copyCount.needed()
+        && (check.isFoundByAll() || (late && check.isFoundByMost()))) {
+      pass(
+          attempt,
+          store.membership.absent().isEmpty() && present >= store.membership.inheritedCopies());
+    } else if (late && check.problem().isPresent()) {
       checking = Optional.empty();
-      String why =
-          attempt
-              .check
-              .problem()
-              .orElse(
-                  "too few workers are back to show that %s is the same on all; start them, or restart the leader if they are gone for good"
-                      .formatted(StoreLayout.storeOf(directory)));
-      directories.remove(attempt.probe, () -> end(why));
+      proof = Optional.empty();
+      directories.remove(attempt.probe, () -> fail(check.problem().orElse(problem)));
+    } else if (late) {
+      problem = "too few workers have looked at " + location + "; the leader's log says why";
     }
   }
 
-  /** After an upgrade, the workers beside the leader may well be the first to return. */
-  private boolean hasEnoughWorkers() {
-    return store.membership.absent().isEmpty()
-        && store.staying().size() >= store.membership.inheritedCopies();
-  }
-
-  private void pass(Attempt attempt) {
+  /** The proof counts once the probe is gone, so that a job that ends at once leaves nothing. */
+  private void pass(Attempt attempt, boolean allWereBack) {
     checking = Optional.empty();
-    directories.remakeParentOf(directory, attempt.volumes);
-    directories.remove(attempt.probe, () -> end(""));
+    var passed = new Proof(attempt.volumes, attempt.begunTick, workers(), allWereBack);
+    directories.remove(
+        attempt.probe,
+        () -> {
+          proof = Optional.of(passed);
+          problem = "";
+          nextTick = store.clock.now() + Ticks.PER_SECOND;
+        });
   }
 
-  private void end(String why) {
-    if (!why.isEmpty()) {
-      LOG.warn("cannot make {}: {}", StoreLayout.parentOf(directory), why);
-    }
+  private void fail(String why) {
+    LOG.warn("cannot use {}: {}", location, why);
     problem = why;
-    idle = true;
+    nextTick = store.clock.now() + RETRY_TICKS;
+  }
+
+  private Set<String> workers() {
+    return store.staying().stream().map(Member::name).collect(Collectors.toSet());
   }
 }

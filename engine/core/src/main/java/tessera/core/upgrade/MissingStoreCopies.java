@@ -1,5 +1,6 @@
 package tessera.core.upgrade;
 
+import java.util.Map;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.store.Manifest;
@@ -10,20 +11,40 @@ import tessera.protocol.Volumes;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * Gives the cluster's store to the serving jobs, tables and kept graphs that an earlier release
- * left without one, as 0.2.0 did with all that it restored. Like {@link StoreUpgrade}, which
- * follows, it may be repeated. Runs on the event loop.
+ * Gives the cluster's store to the jobs, tables and kept graphs that an earlier release left
+ * without one, as 0.2.0 did with all that it restored. Like {@link StoreUpgrade}, which follows, it
+ * may be repeated. Runs on the event loop.
  */
 public final class MissingStoreCopies {
+  /**
+   * With a job's id, the key of the store that it was given. Its own entry must not be written yet,
+   * since that may hold the only safe copy of its jar.
+   */
+  private static final String GIVEN = "given-store-";
+
   private MissingStoreCopies() {}
 
   public static void add(Term term, Scheduler scheduler, String store) {
-    if (term.isConverted() || store.isEmpty()) {
+    if (!term.isConverted() && !store.isEmpty()) {
+      give(term, scheduler, store);
+    }
+    Map<String, String> given = term.inheritedUnder(GIVEN, String.class);
+    if (given.isEmpty()) {
       return;
     }
     for (JobMetadata job : JobMetadata.inherited(term, scheduler)) {
-      if (lacksStore(job)) {
-        term.convert(job.submitted.changeTo(job.job().mapSpec(spec -> spec.withStore(store))));
+      String its = lacksStore(job) ? given.remove(GIVEN + job.id) : null;
+      if (its != null) {
+        term.amend(job.submitted.changeTo(job.job().mapSpec(spec -> spec.withStore(its))));
+      }
+    }
+    given.keySet().forEach(needless -> term.convert(new Term.Changes().delete(needless)));
+  }
+
+  private static void give(Term term, Scheduler scheduler, String store) {
+    for (JobMetadata job : JobMetadata.inherited(term, scheduler)) {
+      if (lacksStore(job) && !term.inherits(GIVEN + job.id)) {
+        term.convert(new Term.Changes().put(GIVEN + job.id, String.class, store));
       }
     }
     var layout = new StoreLayout(store, "upgrade-" + Long.toHexString(term.version().author()));
@@ -37,11 +58,8 @@ public final class MissingStoreCopies {
     }
   }
 
-  /** Not a job of 0.1.0: that knew no stores, and its entry may hold the only copy of its jar. */
   private static boolean lacksStore(JobMetadata job) {
-    return job.job().serves()
-        && job.spec().store().isEmpty()
-        && job.ending.get().stream().allMatch(end -> end.state() == JobState.FAILED)
-        && job.context.get().filter(JobMetadata.Context::listsInput).isPresent();
+    return job.spec().store().isEmpty()
+        && job.ending.get().stream().allMatch(end -> end.state() == JobState.FAILED);
   }
 }

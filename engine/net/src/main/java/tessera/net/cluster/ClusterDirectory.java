@@ -21,6 +21,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.protocol.Identity;
+import tessera.protocol.Locations;
 import tessera.protocol.Role;
 import tessera.protocol.encoding.Bytes;
 
@@ -484,7 +485,7 @@ public final class ClusterDirectory {
     // The addresses make this setting needless.
     settings.remove("local");
     String zooKeeper = take(settings, "zookeeper");
-    String store = settings.containsKey("store") ? take(settings, "store") : "";
+    String store = settings.containsKey("store") ? Locations.plain(take(settings, "store")) : "";
     if (!store.isEmpty() && !store.startsWith("/") && !store.contains("://")) {
       throw new BadInputException("store must be an absolute path or a URI, not " + store);
     }

@@ -39,6 +39,19 @@ class ClusterDirectoryTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "file:///mnt/store, /mnt/store",
+    "file://localhost/mnt/store/, /mnt/store",
+    "/mnt//store/, /mnt/store",
+    "hdfs://nn/store, hdfs://nn/store"
+  })
+  void storeThatNeedsAMountIsReadAsAPlainPath(String written, String read) throws IOException {
+    ClusterDirectory.createLocal(directory, 1, "").withStore(written);
+
+    assertThat(ClusterDirectory.open(directory).store()).isEqualTo(read);
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {"h:7000,h:7001,h:7002", "h:7000,h:7611,h:7011", "h:16381,h:16382,h:16383"})
   void controllersOnOneHostGetDistinctLowPorts(String controllers) throws IOException {
