@@ -123,10 +123,12 @@ public final class LatestRecords implements Hindsight.Versions {
   }
 
   private void writeVersion() {
-    boolean isWord =
-        (version instanceof String || version instanceof Untyped)
-            && Values.isNotFinite(version.toString());
-    switch (isWord ? Values.number(version) : Values.widened(version)) {
+    Object value = Values.widened(version);
+    if ((value instanceof String || value instanceof Untyped)
+        && Values.isNotFinite(value.toString())) {
+      value = Values.number(value);
+    }
+    switch (value) {
       case null -> entry.write(NULL);
       case Long whole -> {
         entry.write(WHOLE);
