@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Status: fixed.
 
-**Found** by an independent check of the clients, in `nan-of-csv-is-the-latest`. With `--latest-by`, a record without a time replaced the latest fetch, and the job succeeded.
+**Found** by an independent check of the clients, in `nan-of-csv-is-the-latest` and `two-columns-of-csv-compare-nan-as-text`. With `--latest-by`, a record without a time replaced the latest fetch, and the job succeeded.
 
 **Cause.** Only a NaN of a typed column became null. As text it was compared with a number as Java's greatest double. `--where` had the same mistake between two fields: `NaN > 5` and `-inf > -5` held, by the order of text.
 

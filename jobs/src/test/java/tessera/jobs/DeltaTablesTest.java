@@ -11,7 +11,9 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tessera.graph.saved.Import;
 import tessera.jobs.pagerank.PageRank;
+import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
 /** Tables of one link from page 1, whose target is the value of their partition. */
@@ -68,6 +70,33 @@ class DeltaTablesTest {
 
     assertThatThrownBy(() -> pages("--input=old.csv", "--header", "--changes=changes/*"))
         .hasMessageContaining("whether one replaces the other");
+  }
+
+  @Test
+  void changesSinceAVersionOfATableThatWasMadeAnewAreRefused() throws IOException {
+    String[] since = {"--input=graph", "--changes=links/_delta_log", "--changes-since=0"};
+    tester.partitions(1).crashRuns(3);
+    table("links", "first", 2, "i", "integer");
+    table("other", "other", 3, "i", "integer");
+    save("--input=links");
+    // A graph remembers its tables through nights that do not read them.
+    save("--input=graph", "--changes=other");
+    assertThat(pages(since)).containsOnly("1", "3");
+
+    table("links", "second", 4, "i", "integer");
+    assertThatThrownBy(() -> pages(since)).hasMessageContaining("has been replaced");
+
+    save("--input=graph", "--changes=links");
+    assertThat(pages(since)).containsOnly("1", "4");
+  }
+
+  private void save(String... options) {
+    JobResult saved =
+        tester.run(
+            Import::new,
+            Stream.concat(Stream.of("--columns=src,dst"), Stream.of(options))
+                .toArray(String[]::new));
+    saved.fileNames().forEach(file -> tester.file("graph/" + file, saved.file(file)));
   }
 
   /** It has one more column. If that is {@code p}, it is a partition's, with the value 0.1. */

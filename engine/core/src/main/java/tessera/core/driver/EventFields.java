@@ -39,6 +39,7 @@ public final class EventFields {
     Map<String, Long> counts = new TreeMap<>(Comparator.reverseOrder());
     // The first input of each kind is the main one; a later one may be, say, some centroids.
     inputs.forEach(input -> input.counts().forEach(counts::putIfAbsent));
+    counts.keySet().removeIf(name -> name.startsWith(InputTable.Loaded.HIDDEN));
     List<Field> fields = new ArrayList<>(List.of(Field.seconds("seconds", nanos)));
     counts.forEach((name, count) -> fields.add(Field.of(name, count)));
     return fields;

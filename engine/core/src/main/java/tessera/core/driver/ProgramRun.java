@@ -33,6 +33,7 @@ import tessera.core.kernel.RoundResults;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.output.OutputDirectory;
 import tessera.core.step.Aborted;
+import tessera.core.step.InputTable;
 import tessera.internal.Schema;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
@@ -41,7 +42,7 @@ import tessera.protocol.encoding.Bytes;
 /**
  * One run of a program, in one epoch: it replays the recorded history, and then runs real rounds.
  */
-final class ProgramRun implements Controller {
+final class ProgramRun implements Controller, InputTable.Loads {
   private static final String PART = "part-";
   private static final int MAX_WARNINGS = 16;
 
@@ -254,6 +255,11 @@ final class ProgramRun implements Controller {
     Long value =
         built.count(input, name).orElse(epoch.inputs.get(input.index()).counts().get(name));
     return Objects.requireNonNull(value, "the input has no count of " + name);
+  }
+
+  @Override
+  public InputTable.Loaded loadOf(Input<?> input) {
+    return epoch.inputs.get(input.index());
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.api.Input;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
 
@@ -69,5 +70,13 @@ public interface InputTable {
     public Loaded(Map<String, Long> counts, byte[] layout) {
       this(counts, layout, new long[0]);
     }
+
+    /** Starts the name of a count that is kept with the input, but never shown to users. */
+    public static final String HIDDEN = "_";
+  }
+
+  /** What a program's controller can tell the library that implements an input. */
+  interface Loads {
+    Loaded loadOf(Input<?> input);
   }
 }

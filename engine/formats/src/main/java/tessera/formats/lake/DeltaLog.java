@@ -19,6 +19,7 @@ import io.delta.kernel.expressions.Literal;
 import io.delta.kernel.expressions.Or;
 import io.delta.kernel.expressions.Predicate;
 import io.delta.kernel.internal.InternalScanFileUtils;
+import io.delta.kernel.internal.SnapshotImpl;
 import io.delta.kernel.internal.actions.DeletionVectorDescriptor;
 import io.delta.kernel.internal.deletionvectors.DeletionVectorUtils;
 import io.delta.kernel.internal.fs.Path;
@@ -114,6 +115,16 @@ public final class DeltaLog implements TableLog {
   @Override
   public List<String> locations(FileStore store, String table, String pin) throws IOException {
     return plan(store, table, pin, Query.ALL).stream().map(File::location).toList();
+  }
+
+  @Override
+  public Optional<Identity> identityOf(FileStore store, String table, String pin)
+      throws IOException {
+    Access access = new Access(store, new LogFiles(store, rootOf(table)));
+    Snapshot snapshot =
+        access.files.run(FORMAT, () -> new Version(access, rootOf(table), pin).snapshot);
+    return Optional.of(
+        new Identity(rootOf(table), ((SnapshotImpl) snapshot).getMetadata().getId()));
   }
 
   @Override

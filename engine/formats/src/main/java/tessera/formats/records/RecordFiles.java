@@ -3,6 +3,7 @@ package tessera.formats.records;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
+import tessera.core.job.Glob;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Fault;
 
@@ -46,7 +48,27 @@ public record RecordFiles(FileStore files) {
     new TableFormats(files).refuseIfUncommitted(directory, children);
   }
 
-  /** The same, with only some files of any table. */
+  /** Of the tables at a location whose versions the job's listing has fixed. */
+  public List<TableLog.Identity> tablesAt(String location) throws IOException {
+    List<TableLog.Identity> tables = new ArrayList<>();
+    try {
+      for (FileStore.Entry match : Glob.expand(files, location)) {
+        if (files.pinOf(match.location()).isPresent()) {
+          PinnedTable table = PinnedTable.of(files, match).orElseThrow();
+          table
+              .kind()
+              .log()
+              .identityOf(files, table.location(), table.version())
+              .ifPresent(tables::add);
+        }
+      }
+    } catch (BadInputException | AccessDeniedException _) {
+      // Splitting the input will say so.
+    }
+    return tables;
+  }
+
+  /** The same as {@link #split(FileInput, long)}, with only some files of any table. */
   public List<Split> split(
       FileInput input, TableLog.Query query, long targetBytes, boolean mayBeEmpty)
       throws IOException {

@@ -25,6 +25,9 @@ public interface TableLog {
   /** A file of Parquet, with the size that the log gives it. */
   record File(String location, long bytes, TablePart part) {}
 
+  /** What tells a table from one that is made anew in its directory. */
+  record Identity(String directory, String id) {}
+
   /** The latest version that the store shows, in a form that later commits leave valid. */
   String pin(FileStore store, String table) throws IOException;
 
@@ -33,6 +36,12 @@ public interface TableLog {
 
   /** Where that version's files lie, also those that {@link #plan} would refuse to read. */
   List<String> locations(FileStore store, String table, String pin) throws IOException;
+
+  /** Empty if the numbers of its versions are random, and so tell that themselves. */
+  default Optional<Identity> identityOf(FileStore store, String table, String pin)
+      throws IOException {
+    return Optional.empty();
+  }
 
   /** Whether that version, or an earlier one that the log still has, has exactly these files. */
   boolean hasHad(FileStore store, String table, String pin, Set<String> locations)

@@ -34,8 +34,13 @@ final class KeptFiles extends PartFiles {
   }
 
   @Override
+  protected Map<String, Long> counts() {
+    return shown().base.counts();
+  }
+
+  @Override
   protected Whole whole() {
-    Map<String, Long> counts = shown().base.counts();
+    Map<String, Long> counts = counts();
     return new Whole(
         counts.getOrDefault("vertices", 0L),
         counts.getOrDefault("edges", 0L),
@@ -95,6 +100,11 @@ final class KeptFiles extends PartFiles {
   @Override
   public Identity identityOf(Entry file) throws IOException {
     return isKept(file.location()) ? super.identityOf(file) : others.identityOf(file);
+  }
+
+  @Override
+  public Optional<byte[]> pinOf(String table) {
+    return others.pinOf(table);
   }
 
   @Override

@@ -40,6 +40,7 @@ import tessera.graph.load.GraphTable;
 import tessera.graph.load.RowSource;
 import tessera.graph.load.RowStage;
 import tessera.graph.saved.SavedGraph;
+import tessera.graph.saved.SourceTables;
 import tessera.graph.values.ListedIds;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
@@ -134,7 +135,12 @@ public final class AnyIdGraphTable implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> before) throws IOException {
-    return new Load(steps, before).run();
+    Load load = new Load(steps, before);
+    SourceTables sources =
+        before.isPresent()
+            ? SourceTables.in(before.get().counts())
+            : SourceTables.of(input, load.files.saved(), store);
+    return sources.addTo(load.run());
   }
 
   @Override

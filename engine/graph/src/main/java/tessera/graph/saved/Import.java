@@ -20,6 +20,7 @@ import tessera.api.Program;
 import tessera.api.Row;
 import tessera.api.Tables;
 import tessera.core.job.RoundCommand;
+import tessera.core.step.InputTable;
 import tessera.formats.edges.LinkRules;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
@@ -129,6 +130,11 @@ public final class Import implements Job {
       GraphManifest manifest =
           GraphManifest.of(graph.vertexCount(controller), graph.edgeCount(controller), all);
       controller.write(output, GraphManifest.FILE, manifest.encode());
+      SourceTables sources =
+          SourceTables.in(((InputTable.Loads) controller).loadOf(graph).counts());
+      if (!sources.ids().isEmpty()) {
+        controller.write(output, SourceTables.FILE, sources.toText());
+      }
       controller
           .get(unwritable)
           .ifPresent(ids -> controller.write(output, UnwritableIds.FILE, ids.toText()));

@@ -66,6 +66,11 @@ public abstract class PartFiles extends ReadOnlyFileStore {
   /** It is asked for when a file is first looked at. */
   protected abstract Whole whole();
 
+  /** What the load that made the graph counted, if that is kept. */
+  protected Map<String, Long> counts() {
+    return Map.of();
+  }
+
   /** The machines on which a part is read most cheaply. */
   protected abstract List<String> hostsOf(int partition);
 
