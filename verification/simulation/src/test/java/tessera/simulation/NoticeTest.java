@@ -22,6 +22,7 @@ import tessera.api.Tables;
 import tessera.core.store.Manifest;
 import tessera.core.worker.Departure;
 import tessera.protocol.Frames;
+import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Message;
 import tessera.protocol.Message.HandOver;
@@ -275,6 +276,42 @@ class NoticeTest extends CountingCluster {
     world.eventQueue().runFor(50 * SECOND);
     assertThat(exits).hasSize(WORKERS).containsOnly(HANDED_OVER);
     assertThat(copiesOfTable()).isEqualTo(3);
+  }
+
+  @Test
+  void lastHolderWhoseFilesWereBrieflyAwayKeepsItsDisk() {
+    Machine holder = leaveOneHolderWhoseFilesWereBrieflyAway();
+
+    cluster.giveNotice(holder, Duration.ofSeconds(5), exits::add);
+
+    await(() -> !exits.isEmpty());
+    assertThat(exits).extracting(Departure::handOver).containsOnly(HandOver.PENDING);
+  }
+
+  @Test
+  void onlyCopyThatWasBrieflyAwayCountsAgain() {
+    leaveOneHolderWhoseFilesWereBrieflyAway();
+
+    world.eventQueue().runFor(70 * SECOND);
+
+    assertThat(copiesOfTable()).isEqualTo(1);
+  }
+
+  private Machine leaveOneHolderWhoseFilesWereBrieflyAway() {
+    Machine holder = cluster.workers().getFirst();
+    cluster.workers().stream().skip(3).forEach(CountingCluster::takeAway);
+    world.eventQueue().runFor(10 * SECOND);
+    List<String> options = List.of("--publish=table");
+    Submission job =
+        submit(new JobSpec("count", 1, "count", new byte[0], options, "/", 3, 0, "", 4, 0));
+    await(() -> job.state() == JobState.DONE);
+    cluster.workers().subList(1, 3).forEach(CountingCluster::takeAway);
+    Runnable putBack = holder.disk().backUp();
+    holder.disk().filesUnder(Cluster.STATE + "/checkpoint-files").forEach(holder.disk()::lose);
+    world.eventQueue().runFor(20 * SECOND);
+    assertThat(copiesOfTable()).isZero();
+    putBack.run();
+    return holder;
   }
 
   @Test

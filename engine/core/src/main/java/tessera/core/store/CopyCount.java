@@ -183,6 +183,11 @@ final class CopyCount {
           > 0;
     }
 
+    /** A copy that was not found may come back, as with a mount, so the last ones are kept. */
+    boolean mayBeNeeded(String holder, SavedFile file) {
+      return presence(holder, file) != Presence.ABSENT || readable(file) == 0;
+    }
+
     boolean isDestroyed(SavedFile file) {
       return file.copiesWhere(holder -> presence(holder, file) != Presence.ABSENT) == 0;
     }

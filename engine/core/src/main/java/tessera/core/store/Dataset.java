@@ -474,10 +474,7 @@ public final class Dataset {
             : Stream.concat(recorded.stream(), recording.stream().flatMap(Optional::stream)))
         .flatMap(manifest -> manifest.files().stream())
         .filter(file -> !census.outlivesLeavers(file))
-        .flatMap(
-            file ->
-                file.holders().stream()
-                    .filter(holder -> census.presence(holder, file) != CopyCount.Presence.ABSENT))
+        .flatMap(file -> file.holders().stream().filter(holder -> census.mayBeNeeded(holder, file)))
         .filter(holder -> !ahead.contains(holder));
   }
 

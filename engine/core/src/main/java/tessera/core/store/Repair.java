@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,10 +53,13 @@ import tessera.protocol.SavedFileName;
  *
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
  * verify its copies, and again every day. A copy that a reader or its holder has missed is verified
- * at once. {@link CopyCount} says which copies count.
+ * at once. The bad copies of a file that has no good one are tried again, since a mount may return.
+ * {@link CopyCount} says which copies count.
  */
 final class Repair implements CopyCount.Findings {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
+
+  private static final int RECHECK_TICKS = 60 * Ticks.PER_SECOND;
 
   private record Replica(Member holder, SavedFileName file) {}
 
@@ -77,6 +81,9 @@ final class Repair implements CopyCount.Findings {
 
   /** The {@link StripeSums} that holders have reported. */
   private final Map<Replica, String> stripeSums = new HashMap<>();
+
+  /** When to look again at the bad copies of lost files. */
+  private final Map<Replica, Long> recheckTicks = new HashMap<>();
 
   private final Set<SavedFileName> missingShared = new HashSet<>();
 
@@ -238,6 +245,7 @@ final class Repair implements CopyCount.Findings {
           .removeIf(
               each -> !dataset.keeps(each.file) || !store.failureDetector.isAlive(each.holder));
       stripeSums.keySet().retainAll(conditions.keySet());
+      recheckTicks.keySet().retainAll(conditions.keySet());
       List<Manifest.Relocation> finished = new ArrayList<>();
       due.forEach(file -> advanceCopy(file).ifPresent(finished::add));
       if (finished.isEmpty()) {
@@ -420,6 +428,10 @@ final class Repair implements CopyCount.Findings {
         Condition known = conditions.get(replica);
         if (known == Condition.SUMMED) {
           compareWithFullCopy(file, replica);
+        } else if (isBad(holder, file.name())
+            && file.stripeOf(holder.name()) < 0
+            && census.isLost(file)) {
+          recheck(file, replica);
         }
         boolean due =
             known == null
@@ -436,6 +448,22 @@ final class Repair implements CopyCount.Findings {
                 () -> conditions.remove(replica))) {
           conditions.put(replica, Condition.VERIFYING);
         }
+      }
+    }
+
+    /** The copy stays bad meanwhile. */
+    private void recheck(SavedFile file, Replica replica) {
+      long next = store.clock.now() + RECHECK_TICKS;
+      Consumer<ReplicaReport> done =
+          report -> {
+            if (report.outcome() == ReplicaReport.Outcome.DONE) {
+              conditions.replace(replica, Condition.VERIFYING);
+              verified(replica, false, report);
+            }
+          };
+      if (store.clock.now() >= recheckTicks.computeIfAbsent(replica, _ -> next)
+          && store.scheduler.verify(replica.holder, dataset.id(), sourceOf(file), done, () -> {})) {
+        recheckTicks.put(replica, next);
       }
     }
 
