@@ -12,13 +12,12 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 ## Other leads
 
-- A missing mount that no machine has and no `/etc/fstab` names can go unnoticed. So can a rival cluster's claim on NFS with caching.
 - **Seen:** a `recovery` event that a leader showed in its last second [can go with it](bugs/job-fate/case-waits-for-an-event-that-the-kill-took.md). The next one then reports the same lost time, so a client that followed both and adds them up counts it twice.
 - **Seen** in the simulator: if one worker is starved a hundredfold just as another gets notice, the move [misses a grace of 25 s](bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains), and ends as an ordinary recovery.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
 - The benchmark of the parts of a night from Python has reached its time limit twice since f506944f, on busy hosts.
-- A restore whose leader lacks a mount waits for up to 150 s, whatever its `--timeout`; `ServingStateTest.restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn` demands that. One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
+- One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - **Seen once each, on a busy machine:** a job was refused although only one of four workers could not look up its NameNode; six further runs held. With heaps of 98 MB, a load with 7M hosts and `--internal-weight` ran out of memory.
 
 ## Progress

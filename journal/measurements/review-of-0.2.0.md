@@ -66,7 +66,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 56 | A majority of five is up, and none leads | Open after a loss of power: `power-loss-with-one-controller-gone-stops-the-cluster`, for which [no safe rule exists](../decisions/constraints-of-five.md). Fixed for a restart: [entry](../bugs/controller-disks/restart-with-two-of-five-down-stops-the-cluster.md), `EmbeddedEnsembleIT` |
 | 57 | A new worker that followed older records stops the good ones | Fixed for empty or copied disks: `ControllerDisksTest.newWorkerThatMetOlderRecordsDoesNotStopTheGoodOnesWhenTheyArePutBack`. Open for snapshots of block devices: `KnownStorageBugsTest` |
 | 58 | Two races fail a job for a lost mount | Fixed for the commit, by reading: [entry](../bugs/output/short-outage-fails-a-commit.md). Fixed for the driver's check: [entry](../bugs/mounts/mount-that-goes-after-the-check-fails-a-job.md) |
-| 59 | A restore outlasts its timeout without a mount | Reproduced, and left: `ServingStateTest.restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn` demands that wait. No time for the update that timed out |
+| 59 | A restore outlasts its timeout without a mount | Fixed: [entry](../bugs/mounts/restore-outlasts-its-timeout-without-a-mount.md). No time for the update that timed out |
 | 60 | Input that neither client nor leader sees is refused | No bug, by reading: nothing shows that it exists, and the refusal names the path |
 | 61 | A job fails for another's memory | Not reproduced. On a worker of 2 GiB, jobs that kept 1,400 and 1,500 MiB each finished once beside two that kept 100 |
 | 62 | An untrained package fails in small budgets | Not reproduced. Such a package imported 10M links with URLs at `--memory 300m`. With heaps of 160m, PageRank recovered from a killed executor in each of three runs |
@@ -121,10 +121,10 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 111 | `--order-by` falls back; a paused controller keeps the port | No bug, by reading: the fallback is documented and loses no URL, and exported URLs load as due, not new. A paused process keeps its socket, which costs only time; controllers on separate hosts each have a port |
 | 112 | Ids are remembered for ever; a shared nonce drops updates | No bug: an id counts once however late it is repeated, so it cannot be forgotten; updates without one take bounded memory. Run on real processes: a second body with the same stamp and nonce is answered "saved" and dropped, as for a reused `id`. The API asks for a random nonce. Hashing the body in would still drop equal updates, and would double a retry across the upgrade |
 | 113 | A failed job loses its checkpoint after 50 others | Fixed for Python's reads: [entry](../bugs/clients/reads-push-failed-jobs-out-of-the-history.md). The limit stays, and costs only work that can be done again |
-| 114 | Rival clusters on NFS with caching | No time: no NFS was set up |
+| 114 | Rival clusters on NFS with caching | Did not show on FUSE mounts that cache attributes and names: [entry](rival-clusters-on-a-caching-mount.md). Real NFS was not available |
 | 115 | TSV output does not read back | Fixed: [entry](../bugs/input/tsv-output-loses-lines-when-read-back.md), `AmbiguousTextTest`. An empty field still reads as null |
 | 116 | A starting worker exits with 143 without coreutils 8.31 | No bug: it has no work yet, and the manual says so. With that coreutils, of 60 signals from 0 to 1,500 ms after the start, only those at 0 and 1 ms killed it, before a shell can set a trap |
-| 117 | AWS, Docker, Helm, systemd and others never ran | No time. None of them was run |
+| 117 | AWS, Docker, Helm, systemd and others never ran | No bug, but limits of the testing, which the manual states. AWS, a Docker engine and Kubernetes were not available, and the others were not run either |
 | 118 | Four lost workers can cost a batch job its checkpoint | No bug: two are promised without a store, and the answer stays right (`StripesTest.aThirdLostDiskCostsTheCheckpointButNotTheAnswer`) |
 | 119 | `cluster up` makes one controller | Fixed: [entry](../bugs/controller-disks/cluster-up-loses-tables-with-one-disk.md), `ClusterUpIT` |
 | 120 | A drain gives up a version whose holders are away | Fixed: [entry](../bugs/copies/drain-gives-up-a-version-with-two-good-copies.md), `TableVersionsTest.drainGivesUpNoVersionWhoseHoldersAreOnlyAway` |

@@ -13,6 +13,6 @@ At first the repeats had no limit, and a tester showed that `resume` then never 
 
 **The tests.** `AdmittingTest` covers the repeats. The case, which CI runs, shows that the commands use them, since that takes a mount.
 
-**Elsewhere.** `restore` polls, and does not count the leader's wait against its `--timeout` (`ServingStateTest.restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn`). By its code, the HTTP API answers 504 after 10 s, which [tells its client to retry](../../../docs/http-api.md) with the same `submission`.
+**Elsewhere.** `restore` polls, and [leaves it to the leader to give up](restore-outlasts-its-timeout-without-a-mount.md). By its code, the HTTP API answers 504 after 10 s, which [tells its client to retry](../../../docs/http-api.md) with the same `submission`.
 
 **The cost.** If the cluster is down, these commands fail 3 s later.

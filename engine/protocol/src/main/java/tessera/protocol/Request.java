@@ -411,6 +411,7 @@ public sealed interface Request {
    * @param unchecked whether the user vouches for codecs that differ from the saved ones
    * @param store where a table or a graph is to be copied, or empty. A job has its own
    * @param volumes what the client sees on the way to that
+   * @param timeoutMillis how long a job's admission may wait for a mount
    */
   record Restore(
       long id,
@@ -423,7 +424,8 @@ public sealed interface Request {
       boolean checksNewJar,
       boolean unchecked,
       String store,
-      Volumes volumes)
+      Volumes volumes,
+      long timeoutMillis)
       implements OfBackups {
     public Restore(long id, String name, String location, byte[] backup, boolean overwrite) {
       this(
@@ -437,7 +439,8 @@ public sealed interface Request {
           false,
           false,
           "",
-          Volumes.NONE);
+          Volumes.NONE,
+          Long.MAX_VALUE);
     }
   }
 

@@ -56,10 +56,35 @@ import tessera.testkit.world.World;
 class ServingStateTest extends ServingCluster {
   private List<String> tableNames = List.of("counts", "others");
 
-  /** The longer wait outlasts the command's time limit, and not the leader's. */
-  @ParameterizedTest
-  @ValueSource(ints = {30, 120})
-  void restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn(int seconds) {
+  @Test
+  void restoreWaitsWhileTheLeaderSeesADirectoryOfItsOwn() {
+    long mountNanos = backUpAndUnmountTheLeader(30);
+
+    terminal.restore(Optional.empty());
+
+    assertThat(world.eventQueue().now()).isGreaterThan(mountNanos);
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  /** The wait outlasts the command's time limit, and not that of other admissions. */
+  @Test
+  void restoreThatGivesUpOnTheLeadersMountStartsNoJobLater() {
+    long mountNanos = backUpAndUnmountTheLeader(120);
+
+    assertThatThrownBy(() -> terminal.restore(Optional.empty()))
+        .hasMessageContaining("gave up after 60 s")
+        .hasMessageContaining("mount it there");
+
+    assertThat(world.eventQueue().now()).isLessThan(mountNanos);
+    world.eventQueue().runFor(200 * SECOND);
+    assertThat(((Reply.Described) ask(new Request.Describe())).status().jobs())
+        .noneMatch(job -> job.name().equals("copy"));
+    terminal.restore(14, "copy", Optional.empty(), backup -> backup);
+    assertThat(get("copy")).isEqualTo(100);
+  }
+
+  /** Returns when the mount will be back. */
+  private long backUpAndUnmountTheLeader(int seconds) {
     serveWithInput(ServingStateTest::onGraph);
     terminal.backUp();
     Machine leader = cluster.ensemble().leader();
@@ -68,12 +93,8 @@ class ServingStateTest extends ServingCluster {
     leader.disk().put(Cluster.CHECKPOINTS + "/copy-c/saved-by-a-worker-here", new byte[1]);
     long mountNanos = world.eventQueue().now() + seconds * SECOND;
     world.eventQueue().after(seconds * SECOND, () -> leader.setMounted(true));
-
     terminal.checkpoints = Cluster.CHECKPOINTS;
-    terminal.restore(Optional.empty());
-
-    assertThat(world.eventQueue().now()).isGreaterThan(mountNanos);
-    assertThat(get("copy")).isEqualTo(100);
+    return mountNanos;
   }
 
   @Test

@@ -341,7 +341,8 @@ public record BackupClient(
               checksNewJar,
               unchecked,
               store,
-              volumes));
+              volumes,
+              timeout.toMillis()));
     };
   }
 

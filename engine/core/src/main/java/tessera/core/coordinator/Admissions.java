@@ -1,5 +1,6 @@
 package tessera.core.coordinator;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -99,6 +100,23 @@ final class Admissions {
     }
   }
 
+  /** Refuses a submission whose driver has waited for an outage for longer than this. */
+  void refuseIfWaiting(JobSpec spec, long millis) {
+    Attempt attempt = open.get(spec.name());
+    if (attempt == null
+        || attempt.spec.submission() != spec.submission()
+        || attempt.waitingFor.isEmpty()) {
+      return;
+    }
+    var waited = Duration.ofNanos(environment.scheduler().nowNanos() - attempt.waitingSinceNanos);
+    if (waited.toMillis() > millis) {
+      String why =
+          "gave up after %d s without progress: %s"
+              .formatted(waited.toSeconds(), attempt.waitingFor);
+      attempt.refuse(new Failure(Failure.Kind.ERROR, why, ""));
+    }
+  }
+
   static Failure cancellation(String name) {
     return new Failure(Failure.Kind.ERROR, name + " was cancelled", "");
   }
@@ -127,6 +145,8 @@ final class Admissions {
     /** The driver's last note: the outage that it waits for, or empty. */
     private String waitingFor = "";
 
+    private long waitingSinceNanos;
+
     /** Whether the driver is done with the new jar of a restore, and runs the backup's own. */
     private boolean inFormerJar;
 
@@ -146,7 +166,12 @@ final class Admissions {
     @Override
     public void received(byte[] bytes) {
       switch (Wire.decode(DriverMessage.ToLeader.class, bytes)) {
-        case DriverMessage.Note(String message) -> waitingFor = message;
+        case DriverMessage.Note(String message) -> {
+          if (waitingFor.isEmpty()) {
+            waitingSinceNanos = environment.scheduler().nowNanos();
+          }
+          waitingFor = message;
+        }
         case DriverMessage.MayRunFormerJar _ -> {
           inFormerJar = true;
           driver.send(
@@ -166,15 +191,17 @@ final class Admissions {
           claim.ifPresent(pending -> pending.keep(changes));
           applicant.onAdmitted.accept(job, changes);
         }
-        case DriverMessage.Failed(Failure failure) -> {
-          open.remove(spec.name());
-          driver.release(failure.kind() == Failure.Kind.BAD_INPUT);
-          releaseClaim();
-          applicant.onRefused.accept(failure);
-        }
+        case DriverMessage.Failed(Failure failure) -> refuse(failure);
         case DriverMessage.ToLeader other ->
             throw new IllegalStateException("not in an admission: " + other);
       }
+    }
+
+    void refuse(Failure failure) {
+      open.remove(spec.name());
+      driver.release(failure.kind() == Failure.Kind.BAD_INPUT);
+      releaseClaim();
+      applicant.onRefused.accept(failure);
     }
 
     private void releaseClaim() {

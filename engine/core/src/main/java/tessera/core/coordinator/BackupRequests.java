@@ -155,6 +155,8 @@ final class BackupRequests {
         transfer.copies.pause();
       } else if (transfer.isCopying()) {
         transfer.copies.tick();
+      } else if (transfer instanceof Restore restore) {
+        restore.limitAdmission();
       }
     }
   }

@@ -158,6 +158,13 @@ final class Restore extends BackupOperation {
     }
   }
 
+  /** The leader gives up, and not the command, so that no job starts after its command failed. */
+  void limitAdmission() {
+    if (writing && backup.subject() instanceof BackupContents.Job job) {
+      submissions.admissions.refuseIfWaiting(job.spec(), request.timeoutMillis());
+    }
+  }
+
   /** Returns whether the table or graph may be recorded: its store has it, or it has none. */
   private boolean copyToStore(Manifest saved) {
     if (request.store().isEmpty()) {
