@@ -16,6 +16,8 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Kernel;
 import tessera.api.Options;
@@ -329,6 +331,45 @@ class JarsTest {
     cluster.addWorker();
     await(() -> job.state() == JobState.DONE);
     assertThat(world.shared().filesUnder(checkpoints)).containsExactly(foreign);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJarThatTheCheckpointsHaveLostIsSavedThereAgain(boolean damaged) {
+    checkpoints = Cluster.CHECKPOINTS;
+    Submission job = submit(WORKERS + 1);
+    await(job::accepted);
+    Disk shared = world.shared();
+    List<String> first = shared.filesUnder(checkpoints);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(shared.filesUnder(checkpoints)).hasSize(1).isEqualTo(first);
+
+    first.forEach(damaged ? shared::corrupt : shared::lose);
+    world.eventQueue().runFor(120 * SECOND);
+
+    assertThat(shared.filesUnder(checkpoints))
+        .singleElement()
+        .matches(copy -> Arrays.equals(shared.read(copy).orElseThrow(), jar));
+    cluster.controllers().forEach(this::restartWithEmptyDisk);
+    cluster.addWorker();
+    await(() -> job.state() == JobState.DONE);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(shared.filesUnder(checkpoints)).isEmpty();
+  }
+
+  @Test
+  void aFailedJobsJarIsSavedInTheCheckpointsAgainToo() {
+    checkpoints = Cluster.CHECKPOINTS;
+    failing = true;
+    Submission job = submit(3);
+    await(() -> job.state() == JobState.FAILED);
+    Disk shared = world.shared();
+    shared.filesUnder(checkpoints).stream().filter(at -> at.endsWith(".jar")).forEach(shared::lose);
+    world.eventQueue().runFor(30 * SECOND);
+
+    cluster.controllers().forEach(this::restartWithEmptyDisk);
+
+    await(() -> holders().size() == 3);
   }
 
   @Test

@@ -65,6 +65,7 @@ final class Leader {
   private final Catalog catalog;
 
   private final JarRetention jars;
+  private final CheckpointJars checkpointJars;
   private final Submissions submissions;
   private final RollbackCheck rollbackCheck;
   private final Drains drains;
@@ -110,6 +111,8 @@ final class Leader {
             catalog,
             node.shuffleSettings);
     jars = new JarRetention(term, node.jars, node.controllers);
+    checkpointJars =
+        new CheckpointJars(environment, node.settings.stateDirectory(), clock, term, jobs);
     formerJars = new WitnessJars(term, node.jars, node.peers.requests, failureDetector::workers);
     submissions =
         new Submissions(
@@ -186,6 +189,7 @@ final class Leader {
                 || jobs.all().stream().anyMatch(job -> job.needsVersion(version)));
     store.tick();
     retainJars();
+    checkpointJars.tick();
     formerJars.tick(jars::digestsOfJobs, jars::isAllOnEnoughDisks);
     drains.tick();
     notices.tick();
@@ -391,6 +395,7 @@ final class Leader {
     term.end();
     submissions.close();
     resultChecks.close();
+    checkpointJars.close();
     jobs.close();
     leadershipCheck.close();
   }

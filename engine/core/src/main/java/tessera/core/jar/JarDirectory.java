@@ -102,16 +102,22 @@ public record JarDirectory(FileStore files, String stateDirectory) {
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(files, spec);
     try {
       for (var copy : shared.isPresent() ? shared.get().jars() : List.<FileStore.Entry>of()) {
-        int size = (int) Math.min(copy.bytes(), Frames.MAX_VALUE_BYTES);
-        byte[] jar = files.read(copy.location(), 0, size);
-        if (Bytes.sha256(jar).equals(digest)) {
-          write(digest, 0, jar, "restoring-" + spec.name());
+        Optional<byte[]> jar = readCopy(copy, digest);
+        if (jar.isPresent()) {
+          write(digest, 0, jar.get(), "restoring-" + spec.name());
           return;
         }
       }
     } catch (IOException e) {
       LOG.warn("cannot copy the jar of {} from its checkpoints: {}", spec.name(), e.toString());
     }
+  }
+
+  /** The contents of a file under {@code --checkpoints}, if it is that jar, intact. */
+  public Optional<byte[]> readCopy(FileStore.Entry copy, String digest) throws IOException {
+    int size = (int) Math.min(copy.bytes(), Frames.MAX_VALUE_BYTES);
+    return Optional.of(files.read(copy.location(), 0, size))
+        .filter(jar -> Bytes.sha256(jar).equals(digest));
   }
 
   void restamp(JarFile file, long stamp) throws IOException {
