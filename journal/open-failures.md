@@ -4,12 +4,6 @@ Date: 2027-01-09. Status: standing.
 
 The bugs that have a test are in [the known issues](../README.md#known-issues). Those here have none yet. Most come from reading the code, so confirm each first.
 
-## Limits of fixes, with no test
-
-- If two inputs of a job read one local file, as `inlinks` does for anchors, an edit between their loads goes unnoticed if it keeps size and time.
-- A file whose lines all start with `#` is not recognised as CSV.
-- `graph load` of a job's own TSV misses an id such as `"#1"`.
-
 ## Other leads
 
 - **Seen:** a `recovery` event that a leader showed in its last second [can go with it](bugs/job-fate/case-waits-for-an-event-that-the-kill-took.md). The next one then reports the same lost time, so a client that followed both and adds them up counts it twice.

@@ -1,13 +1,16 @@
 # Bars in titles hid the separator
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed where the lines can tell.
 
-**Found** as a lead of an independent check of the clients, and confirmed by a test. `url|url|title` was split at the spaces of titles that had differing numbers of bars. So were lines with commas or semicolons.
+**Found** as a lead of an independent check of the clients, and confirmed by a test. `url|url|title` was split at the spaces of titles that had differing numbers of bars. So were lines with commas or semicolons, and with other text ids.
 
 **Cause.** All lines had to have equally many of the separator.
 
-**Fix.** It is enough that it joins two URLs at a line's start. A rule for other ids [was undone](commas-in-sources-become-the-separator.md).
+**Fix.** It is enough that it joins two URLs at a line's start. To choose it for other ids too [was undone](commas-in-sources-become-the-separator.md). Such lines are now refused if one has the sign after its first word, unless their second words are URLs or hold the sign as the first do.
+A test of that showed the opposite mistake: `com,a,www)/ http://b/ Home` was split at its commas if all lines had equally many. A URL as the second word now speaks for spaces.
 
-**Test.** `AmbiguousTextTest.titlesAfterTwoUrlsMayHoldTheSeparator`, seen to fail without the fix.
+**What is left.** If no bar follows the first word, `b|c|News|Sport of today` has the shape of `u2|fr|app|beta item2 Hat`, a source, a target and a text. Nothing can tell them apart, and every release reads the second rightly, so both are split at spaces. `titlesAfterAnyTwoIdsMayHoldTheSeparator` shows it.
 
-**Cost.** None. Such lines with other text ids than URLs still need `--separator`.
+**Test.** In `AmbiguousTextTest`: `titlesAfterTwoUrlsMayHoldTheSeparator`, `titlesThatHoldTheSeparatorAfterTwoTextIdsNeedAnOption` and `textAfterTwoIdsWithCommasMayHoldCommas`, seen to fail without the fix.
+
+**Cost.** `u1|de|web item1 Red | shoes` needs `--separator space`.

@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Test.** The case of this name, and `AmbiguousTextTest.sourcesBeforeATargetAndATextMayHoldBars`. Only the case was seen to fail without the fix.
 
-**Cost.** `id|id|title` needs `--separator` again, and is a known issue.
+**Cost.** `id|id|title` needs `--separator` again, and is [refused without it where the lines can tell](bars-in-titles-hide-the-separator.md).

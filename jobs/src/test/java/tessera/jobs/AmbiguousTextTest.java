@@ -200,12 +200,28 @@ class AmbiguousTextTest {
         .isEqualTo(rank("links --weighted --columns 0,1,2").byKey());
   }
 
-  /** The same bytes are a weighted path, which the test above must read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0 1 2~1 2 3", "0 17 0~1 42 0~2 99 0", "1 8 2~2 9 2~3 7 5"})
+  void thirdColumnAfterRowNumbersIsNotIgnoredAsAWeight(String text) {
+    tester.file("links", text.replace('~', '\n'));
+
+    assertThatThrownBy(() -> rank("links")).hasMessageContaining("counts the rows");
+    assertThat(rank("links --columns 0,1,2").byKey()).containsKey(text.substring(0, 1));
+  }
+
+  @Test
+  void weightsOfOneAreIgnoredInAShortRing() {
+    tester.file("links", "1 2 1\n2 3 1\n3 1 1\n");
+
+    assertThat(rank("links").byKey()).containsOnlyKeys("1", "2", "3");
+  }
+
+  /** The same bytes are a weighted path, which a job that uses weights must read. */
   @Test
   @Tag("known-bug")
   void rowNumbersOfAShortPathAreNotTakenForSources() {
     tester.file("links", "0 1 2\n1 2 3");
-    Map<String, String> ranks = rank("links").byKey();
+    Map<String, String> ranks = rank("links --weighted").byKey();
 
     assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("1", "2", "3"));
   }
@@ -271,11 +287,37 @@ class AmbiguousTextTest {
         .containsOnlyKeys("a|b|c", "a|b|c|d", "e|f|g", "x", "y");
   }
 
-  /** These lines have the shape of those that the test above must split at spaces. */
+  @ParameterizedTest
+  @ValueSource(strings = {"|", ";", ","})
+  void titlesThatHoldTheSeparatorAfterTwoTextIdsNeedAnOption(String separator) {
+    String text = "a|b|Home page\nb|c|News | Sport | A site\nc|a|All of it | B\n";
+    tester.file("links", text.replace("|", separator));
+
+    assertThatThrownBy(() -> rank("links --ids text --columns 0,1"))
+        .hasMessageContainingAll("--separator '" + separator + "'", "--separator space");
+    assertThat(rank("links --ids text --columns 0,1 --separator " + separator).byKey())
+        .containsOnlyKeys("a", "b", "c");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "com,a,www)/ http://b/ Read more, here~org,c,m,en)/ http://d/ Home",
+        "com,a,www)/ com,b)/ Read more, here~org,c,m,en)/ org,d,www)/ Home"
+      })
+  void textAfterTwoIdsWithCommasMayHoldCommas(String text) {
+    tester.file("links", text.replace('~', '\n'));
+
+    assertThat(rank("links --ids text --columns 0,1").byKey())
+        .hasSize(4)
+        .containsKey("com,a,www)/");
+  }
+
+  /** These lines have the shape of those in {@link #sourcesBeforeATargetAndATextMayHoldBars}. */
   @Test
   @Tag("known-bug")
   void titlesAfterAnyTwoIdsMayHoldTheSeparator() {
-    tester.file("links", "a|b|Home page\nb|c|News | Sport | A site\nc|a|A | B\n");
+    tester.file("links", "a|b|Home page\nb|c|News|Sport of today\nc|a|A site\n");
     Map<String, String> ranks = rank("links --ids text --columns 0,1").byKey();
 
     assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("a", "b", "c"));

@@ -150,6 +150,66 @@ class ExportedFilesTest {
     assertThat(dedup("d.txt")).containsExactly("1 1");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {";", ",", "|"})
+  void recordsThatAllStartWithTheCommentSignAreNotSkipped(String separator) {
+    tester.file("d.txt", "# two texts\n#1;one\n#2;two\n".replace(";", separator));
+
+    assertThatThrownBy(() -> dedup("d.txt --ids text")).hasMessageContainingAll("#1", "--comment");
+    assertThat(dedup("d.txt --ids text --comment #")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#made today\n", "# a,b\n", "#id;text\n", "#made by me, today\n"})
+  void partMayHoldOnlyComments(String comments) {
+    tester.file("in/a.txt", comments).file("in/b.txt", "1\tone\n");
+
+    assertThat(dedup("in --ids text")).containsExactly("1 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"# made 2027-01-09", "#2027-01-09", "#as of 2027-01-09", "#made in 2027"})
+  void commentMayStandAboveAKnownHeader(String comment) {
+    tester.file("links", "1 2\n2 3\n").file("plain", "news 1 1\nsport 2 1\n");
+    tester.file("moved", comment + "\nto from\n9 3\n");
+
+    for (String sets : List.of("set id weight\nnews 1 1\nsport 2 1", "id,set\n1,news\n2,sport")) {
+      tester.file("sets", comment + "\n" + sets);
+      assertThat(rank("links --seeds sets")).isEqualTo(rank("links --seeds plain"));
+      assertThat(tester.run(PageRank::new, "--input=links", "--seeds=sets").byKey()).hasSize(3);
+    }
+    assertThat(rank("links --redirects moved")).containsOnlyKeys("1", "2", "9");
+  }
+
+  @Test
+  void dateInACommentIsNoWeightOfASeed() {
+    tester.file("links", "a b\n").file("noted", "#made 2027-01-09\na\n").file("plain", "a\n");
+
+    assertThat(rank("links --seeds noted")).isEqualTo(rank("links --seeds plain"));
+  }
+
+  @Test
+  void partNamedAsNoJobNamesItIsUnquoted() {
+    tester
+        .file("links", "a s#x\n")
+        .file("part-00000.txt", "a\n\"s#x\"\n")
+        .file("plain", "a\ns#x\n");
+
+    assertThat(rank("links --seeds part-00000.txt")).isEqualTo(rank("links --seeds plain"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"part-00000.tsv", "part-00000"})
+  void quotesStayInAPartWhoseIdsAllHaveThem(String name) {
+    String ranks = "\"#1\"\t0.5\n\"Heroes\"\t1.0E-5\n";
+    tester
+        .file(name, name.endsWith(".tsv") ? ranks : ranks.replace('\t', ' '))
+        .file("r.tsv", ranks);
+
+    assertThat(readBeside(name)).containsExactlyInAnyOrder("\"#1\"", "\"Heroes\"");
+    assertThat(readBeside("r.tsv")).containsExactlyInAnyOrder("#1", "Heroes");
+  }
+
   @Test
   void edgesAndSeedsHaveTheSameCommentsWithAnySeparator() {
     tester.file("links", "a;#b\n#b;c\n").file("seeds", "# chosen today\n#id;weight\na;1\n#b;3\n");

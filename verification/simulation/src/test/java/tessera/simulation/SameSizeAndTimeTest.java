@@ -3,12 +3,17 @@ package tessera.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Codec;
 import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Partition;
@@ -54,6 +59,58 @@ class SameSizeAndTimeTest {
                     .forEach(file -> disk.editKeepingVersion(file, "3".getBytes(UTF_8))));
 
     assertThat(edited.failure().map(Failure::message).orElse("done")).contains("the input changed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"anchors", "records"})
+  void editBetweenTheLoadsOfTwoInputsOfOneFileIsNoticed(String second) {
+    assertThat(editBetweenLoads(second)).contains("the input changed");
+  }
+
+  @Test
+  @Tag("known-bug")
+  void editBetweenTheLoadsOfTwoParsedInputsIsNoticed() {
+    assertThat(editBetweenLoads("cached")).isEqualTo("done");
+  }
+
+  /** The parser of a third input, which is loaded between the two, makes the edit. */
+  private static String editBetweenLoads(String second) {
+    List<Disk> disk = new ArrayList<>();
+    Job job =
+        (tables, options) -> {
+          Graph graph =
+              Graph.declare(tables, "graph", GraphInput.from(options, GraphInput.Use.SEND_ALONG));
+          Records.Source<String> editor =
+              Records.lines(
+                  FileInput.of(IDS),
+                  _ -> {
+                    disk.getFirst().editKeepingVersion(LINKS, "2".getBytes(UTF_8));
+                    return "";
+                  });
+          var _ = Records.declare(tables, "editor", editor.cached(Codec.STRING));
+          Consumer<Partition> reader;
+          if (second.equals("anchors")) {
+            reader = reader(second, tables, graph);
+          } else {
+            var source = Records.lines(FileInput.of(LINKS), line -> line.getString(0));
+            var lines =
+                Records.declare(
+                    tables,
+                    "lines",
+                    second.equals("cached") ? source.cached(Codec.STRING) : source);
+            reader = own -> own.of(lines).forEach(_ -> {});
+          }
+          var read = tables.kernel("read", reader);
+          return controller -> controller.round(read);
+        };
+    return new SingleJobRun(
+            () -> job,
+            List.of("--input", LINKS, "--ids", "text", "--columns", "0,1"),
+            Map.of(LINKS, "1 2 a\n2 3 b\n".getBytes(UTF_8), IDS, "1\n".getBytes(UTF_8)))
+        .run(3, 6, 1, stage -> disk.add(stage.cluster().world().shared()))
+        .failure()
+        .map(Failure::message)
+        .orElse("done");
   }
 
   private static SingleJobRun.Ending run(String input, String ids, Consumer<Disk> edit) {

@@ -223,17 +223,41 @@ public final class DriverEpoch {
     saving.open(saved, savingSteps);
 
     tables.addAll(saving.tables(files, new LocalFiles(environment.disk())));
-    for (InputTable table : tables) {
-      int index = inputs.size();
-      inputs.add(
+    Map<Integer, InputTable.Loaded> loaded = new TreeMap<>();
+    for (int index : orderOfLoads()) {
+      InputTable table = tables.get(index);
+      loaded.put(
+          index,
           saving.saves(index) && !start.inputIsSaved
               ? saving.withCountsOfParsing(index, table.load(stepsOf(index), Optional.empty()))
               : table.load(stepsOf(index), start.inputs.map(all -> all.loaded().get(index))));
     }
+    inputs.addAll(loaded.values());
     nextStep.complete(true);
     besideLoad.forEach(leader.scope::await);
     return new DriverMessage.Loaded(
         inputs, new Origin(Outline.of(job), plan.argumentRules()), saved);
+  }
+
+  /**
+   * As declared, except that a table which kernels read takes its checksums before another loads
+   * the same local files. An edit between the two loads then fails the kernel's read.
+   */
+  private List<Integer> orderOfLoads() {
+    List<Integer> first = new ArrayList<>();
+    List<Integer> rest = new ArrayList<>();
+    Set<String> earlier = new HashSet<>();
+    for (int index = 0; index < tables.size(); index++) {
+      List<String> local =
+          job.allInputs().get(index).locations().stream()
+              .filter(each -> each.startsWith("/"))
+              .toList();
+      boolean shared = local.stream().anyMatch(earlier::contains);
+      (shared && tables.get(index).isReadByKernels() ? first : rest).add(index);
+      earlier.addAll(local);
+    }
+    first.addAll(rest);
+    return first;
   }
 
   /** Those that the checkpoint holds, or else those that workers are now made to write. */

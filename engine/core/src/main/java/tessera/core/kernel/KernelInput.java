@@ -30,6 +30,13 @@ public interface KernelInput extends InputTable {
   /** Called once, with the job's tables that were declared before this one. */
   default void follow(List<KernelInput> earlier) {}
 
+  /**
+   * Whether its load needs no other table, and keeps only checksums of the files that kernels read.
+   */
+  default boolean isReadByKernels() {
+    return false;
+  }
+
   /** Called on a worker at the start of each epoch, before any step. */
   default void connect(ShardReader.Nodes nodes) {}
 

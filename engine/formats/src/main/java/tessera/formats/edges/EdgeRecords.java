@@ -46,6 +46,9 @@ abstract sealed class EdgeRecords implements RecordSink
 
   InputRules rules = InputRules.CURRENT;
 
+  /** Only the survey knows that, since samples of any graph are read without weights. */
+  boolean ignoresWeights;
+
   /** Whether the weight is only saved, and a job that uses none would not even read its column. */
   private boolean weightMayBeAnything;
 
@@ -217,6 +220,11 @@ abstract sealed class EdgeRecords implements RecordSink
   @Override
   public final boolean takesFirstFieldsAsEdge() {
     return kind.areEdges() && !skipsColumns();
+  }
+
+  @Override
+  public final boolean ignoresWeights() {
+    return ignoresWeights;
   }
 
   @Override

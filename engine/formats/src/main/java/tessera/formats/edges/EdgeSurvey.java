@@ -258,6 +258,7 @@ public record EdgeSurvey(
                   split, options.asRead(columns), asWritten, Hindsight.NONE, this::take)
               : new NumericEdgeRecords(
                   split, options.asRead(columns), asWritten, Hindsight.NONE, numbers());
+      sink.ignoresWeights = sink.kind == Columns.LINKS;
       sink.chosen =
           chosen -> {
             choice = chosen;

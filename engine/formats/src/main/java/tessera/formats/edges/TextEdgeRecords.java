@@ -18,7 +18,8 @@ import tessera.formats.records.RecordFiles;
 /** The edges of one split, with ids that are any bytes. */
 final class TextEdgeRecords extends EdgeRecords {
   private static final Pattern ID = Pattern.compile("\\S+\\s*");
-  private static final Pattern ID_AND_VALUE = Pattern.compile("\\S+\\s+[0-9][-+.0-9eE]*\\s*");
+  private static final Pattern ID_AND_VALUE =
+      Pattern.compile("\\S+\\s+[0-9]+(\\.[0-9]*)?([eE][-+]?[0-9]+)?\\s*");
   private static final Pattern MAY_START_WITH_ID = Pattern.compile("#[^#\\s]");
 
   /**

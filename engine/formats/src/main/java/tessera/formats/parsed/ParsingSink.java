@@ -11,6 +11,7 @@ import tessera.api.ByteSlice;
 import tessera.api.Fields;
 import tessera.api.FileInput;
 import tessera.api.Records;
+import tessera.core.spi.InputRules;
 import tessera.formats.records.BatchFields;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordSink;
@@ -26,6 +27,7 @@ class ParsingSink<T> implements RecordSink {
   private final Runnable beforeBatch;
   private final Consumer<? super T> visitor;
   private RecordForm.Header header = new RecordForm.Header("", List.of());
+  private InputRules rules = InputRules.CURRENT;
   private boolean refusesOpenQuotes;
   private boolean recordsMayLackLast;
 
@@ -73,6 +75,19 @@ class ParsingSink<T> implements RecordSink {
   @Override
   public boolean keepsQuotes() {
     return source.prose().equals(Optional.of(Records.Quotes.LITERAL));
+  }
+
+  @Override
+  public void useRules(InputRules given) {
+    rules = given;
+  }
+
+  @Override
+  public boolean knowsHeader(List<String> names) {
+    List<String> needed = source.optionalLast() ? allButLast() : source.columns();
+    return !rules.isEarlier()
+        && needed.size() > 1
+        && needed.stream().allMatch(name -> names.stream().anyMatch(name::equalsIgnoreCase));
   }
 
   @Override

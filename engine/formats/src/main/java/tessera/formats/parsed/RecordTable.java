@@ -98,6 +98,11 @@ public final class RecordTable<T> implements KernelInput {
   }
 
   @Override
+  public boolean isReadByKernels() {
+    return records.source().codec().isEmpty();
+  }
+
+  @Override
   public long bytes() {
     return splits.contents().flatMap(Optional::stream).mapToLong(EncodedRecords::bytes).sum();
   }

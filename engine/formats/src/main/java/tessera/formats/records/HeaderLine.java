@@ -1,5 +1,6 @@
 package tessera.formats.records;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -10,6 +11,7 @@ import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
+import tessera.formats.compression.Compression;
 
 /**
  * The names of a text or CSV file's columns.
@@ -28,7 +30,12 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
   }
 
   /** Reads any header at the window's cursor, and leaves the cursor at the first record. */
-  static HeaderLine read(TextWindow window, TextDialect dialect, OpenSplit input, RecordSink sink)
+  static HeaderLine read(
+      TextWindow window,
+      TextDialect dialect,
+      OpenSplit input,
+      Compression compression,
+      RecordSink sink)
       throws IOException {
     Split split = input.split;
     if (sink.textLayout() != RecordSink.TextLayout.LINES && window.lineHasCarriageReturn()) {
@@ -40,9 +47,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     } else if (dialect.kind() == InputKind.JSON || !mayExist(dialect, split.settings())) {
       return NONE;
     } else if (split.settings().header() == FileInput.Header.ABSENT) {
-      byte[] line = split.settings().syntax().headerLine().getBytes(UTF_8);
-      TextWindow apart = new TextWindow(new ByteArrayInputStream(line), 0, line.length);
-      return apart.hasWholeLine() ? at(apart, 0, dialect, input, sink) : NONE;
+      return of(split.settings().syntax().headerLine().getBytes(UTF_8), dialect, input, sink);
     }
     boolean inComment =
         split.settings().header() == FileInput.Header.LAST_COMMENT
@@ -61,7 +66,9 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
         return chooseHeader(
             window, dialect, split, at(window, 0, dialect, input, sink), lastComment, sink);
       }
-      if (comment && mayBeFirstRecord(window, input, sink)) {
+      if (comment
+          && mayBeFirstRecord(window, input, sink)
+          && !followsComments(dialect, input, compression, sink)) {
         return NONE;
       }
       lastComment = comment ? at(window, 1, dialect, input, sink) : lastComment;
@@ -82,6 +89,21 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
                 window.endOfLine(window.cursor) - window.cursor,
                 UTF_8)
             .matches("(?s).*[0-9]\\W*");
+  }
+
+  /** Whether the first line that is no comment is a header that the sink knows. */
+  private static boolean followsComments(
+      TextDialect dialect, OpenSplit input, Compression compression, RecordSink sink)
+      throws IOException {
+    List<String> lines = TextDialect.firstLines(input.head(compression), dialect.comment());
+    return !lines.isEmpty()
+        && sink.knowsHeader(of(lines.getFirst().getBytes(ISO_8859_1), dialect, input, sink).names);
+  }
+
+  private static HeaderLine of(byte[] line, TextDialect dialect, OpenSplit input, RecordSink sink)
+      throws IOException {
+    TextWindow apart = new TextWindow(new ByteArrayInputStream(line), 0, line.length);
+    return apart.hasWholeLine() ? at(apart, 0, dialect, input, sink) : NONE;
   }
 
   /** The names in the line at the cursor, after so many bytes. */
@@ -116,7 +138,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
         && !sink.knowsHeader(line.names)) {
       return NONE;
     }
-    if (!placed && !lastComment.names.isEmpty()) {
+    if (!placed && !lastComment.names.isEmpty() && !(optional && sink.knowsHeader(line.names))) {
       if (!sink.hasNumericIds()) {
         throw new BadInputException(
             split.location()

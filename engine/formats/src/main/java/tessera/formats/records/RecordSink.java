@@ -88,7 +88,12 @@ public interface RecordSink {
     return false;
   }
 
-  /** The same for a line that is read as one vector. */
+  /** Whether the job has no use for an edge's weight, so that nothing speaks for a third field. */
+  default boolean ignoresWeights() {
+    return false;
+  }
+
+  /** As {@link #takesFirstFieldsAsEdge}, for a line that is read as one vector. */
   default boolean takesAllFieldsAsVector() {
     return false;
   }

@@ -31,15 +31,23 @@ final class RowNumbers {
 
   private RowNumbers() {}
 
-  /** Throws if the first lines of a file count up before two columns that look alike. */
-  static void refuseBeforeIds(String location, List<String> lines, char separator) {
+  /**
+   * Throws if the first lines of a file count up before two columns that look alike, or before any
+   * two of whole numbers if the job would ignore the last.
+   */
+  static void refuseBeforeIds(
+      String location, List<String> lines, char separator, boolean ignoresWeights) {
     List<long[]> rows =
         numbered(lines, separator).stream()
             .takeWhile(row -> row.size() == 3 && row.stream().allMatch(INTEGER))
             .map(row -> row.stream().mapToLong(Long::parseLong).toArray())
             .toList();
+    boolean isShortAndUnweighted =
+        rows.size() < FEWEST_LINES && rows.stream().allMatch(row -> row[2] == 1);
     if (rows.size() >= Math.max(2, lines.size())
-        && (endInSimpleGraph(rows) || (rows.size() >= FEWEST_LINES && endInIds(rows)))) {
+        && ((ignoresWeights && !isShortAndUnweighted)
+            || endInSimpleGraph(rows)
+            || (rows.size() >= FEWEST_LINES && endInIds(rows)))) {
       throw new BadInputException(
           location
               + ": its first column counts the rows; add --columns 1,2 if the other two are source and target, or --columns 0,1,2 if they are target and weight");

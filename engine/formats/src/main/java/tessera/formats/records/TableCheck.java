@@ -156,6 +156,11 @@ public final class TableCheck {
       return reader.hasNumericIds();
     }
 
+    @Override
+    public boolean knowsHeader(List<String> names) {
+      return reader.knowsHeader(names);
+    }
+
     /**
      * Text ends the search: it has no lists, and is refused when it is read if it lacks a column.
      */

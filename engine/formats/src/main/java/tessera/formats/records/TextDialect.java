@@ -3,6 +3,7 @@ package tessera.formats.records;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
@@ -60,8 +61,13 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
       Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}\\.tsv(\\.[a-z0-9]+)?");
 
   private static final Pattern TEXT_PART =
-      Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}(\\.[a-z0-9]+){0,2}");
+      Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}(\\.tsv)?(\\.(gz|zstd?|bz2|lz4|snappy))?");
 
+  /** A line of a job's results, whose id has quotes of its own. */
+  private static final Pattern QUOTED_RESULT = Pattern.compile("\"[^\"]*\"([ \t][-+.0-9E]+)+");
+
+  private static final Pattern ID_BEFORE_SEPARATOR = Pattern.compile("#[^#\\s]\\S*?[\001;|,]");
+  private static final Pattern URL_AS_SECOND_WORD = Pattern.compile(" *\\S+ +\\w+://");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
 
   static TextDialect of(OpenSplit input, TextFormat format, RecordSink sink) throws IOException {
@@ -99,7 +105,13 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     }
 
     List<String> lines = firstLines(head, comment);
-    char separator = !given.isEmpty() ? given.charAt(0) : separatorIn(lines, usual, sink);
+    if (lines.isEmpty() && sink.checksComments()) {
+      lines = commentsLikeRecords(head);
+    }
+    char separator =
+        !given.isEmpty()
+            ? given.charAt(0)
+            : separatorIn(input.split.location(), lines, usual, sink);
     if (rows && !format.csv()) {
       if (given.isEmpty() && separator != HIVE) {
         refuseUnsplitRows(input, lines);
@@ -113,13 +125,17 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     }
     if (!hasHeader(settings) && settings.syntax().headerLine().isEmpty()) {
       if (sink.takesFirstFieldsAsEdge() && settings.header() == FileInput.Header.ABSENT) {
-        RowNumbers.refuseBeforeIds(input.split.location(), lines, separator);
+        RowNumbers.refuseBeforeIds(input.split.location(), lines, separator, sink.ignoresWeights());
       } else if (sink.takesAllFieldsAsVector()) {
         RowNumbers.refuseBeforeVector(input.split.location(), lines, separator);
       }
     }
     boolean blank = separator == ' ' || separator == '\t';
-    boolean quoted = !sink.keepsSpaces() && isQuoted(lines, settings);
+    boolean areResults =
+        isNamedAsOutput(input.split.location())
+            && !sink.hasNumericIds()
+            && lines.stream().allMatch(QUOTED_RESULT.asMatchPredicate());
+    boolean quoted = !sink.keepsSpaces() && !areResults && isQuoted(lines, settings);
     boolean lacksTabs = !lines.isEmpty() && lines.stream().noneMatch(line -> line.contains("\t"));
     if (sink.hasProse()
         && (separator == ' ' || (blank && lacksTabs))
@@ -153,6 +169,13 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         .filter(line -> !line.isBlank() && line.charAt(0) != comment)
         .limit(SAMPLED_LINES)
         .map(line -> TIME.matcher(line).replaceAll(time -> time.group().replace(' ', '_')))
+        .toList();
+  }
+
+  /** In a file of nothing but comments, those that must be split to see if they are records. */
+  private static List<String> commentsLikeRecords(String head) {
+    return firstLines(head, NO_COMMENT).stream()
+        .filter(line -> ID_BEFORE_SEPARATOR.matcher(line).lookingAt())
         .toList();
   }
 
@@ -197,7 +220,8 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         .findFirst();
   }
 
-  private static char separatorIn(List<String> lines, char usual, RecordSink sink) {
+  private static char separatorIn(
+      String location, List<String> lines, char usual, RecordSink sink) {
     if (lines.isEmpty()) {
       return usual;
     } else if (sink.textLayout() == TextLayout.ROWS) {
@@ -220,7 +244,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
         line -> usual == ',' ? has(line, ',') : has(line, ' ') || has(line, '\t');
     boolean mostHaveUsual = 2 * lines.stream().filter(hasUsual).count() >= lines.size();
     if (mostHaveUsual && hasUsual.test(lines.getFirst())) {
-      return usual == ' ' && sink.skipsColumns() ? separatorBeforeText(lines) : usual;
+      return usual == ' ' && sink.skipsColumns() ? separatorBeforeText(location, lines) : usual;
     }
     int[] found =
         SEPARATORS
@@ -239,35 +263,54 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
    * The spaces may all be in a later column, such as a title. Then every line has as many of
    * another separator, from its first word on, but its first two words are not alike in that; or
    * that separator joins two URLs at its start. A first word that mostly repeats is a source, and
-   * not a whole record.
+   * not a whole record. Throws if the lines start so, but the text has that sign too.
    */
-  private static char separatorBeforeText(List<String> lines) {
+  private static char separatorBeforeText(String location, List<String> lines) {
     if (2 * lines.stream().map(line -> line.strip().split(" ", 2)[0]).distinct().count()
         < lines.size()) {
       return ' ';
     }
 
+    boolean urlsFollow = nearlyAll(lines, line -> URL_AS_SECOND_WORD.matcher(line).lookingAt());
+    Optional<Character> doubtful = Optional.empty();
     for (char other : ";|,".toCharArray()) {
       ToLongFunction<String> count =
           text ->
               QUOTED.matcher(text).replaceAll("_").chars().filter(each -> each == other).count();
+      Function<String, long[]> inWords =
+          line -> Stream.of((line.strip() + " ").split(" +", 3)).mapToLong(count).toArray();
       long expected = count.applyAsLong(lines.getFirst());
       Pattern joinedUrls = Pattern.compile("\\w+://\\S*[" + other + "]\\w+://");
+      Predicate<String> startsWithFields =
+          line ->
+              !has(line, '\t') && !TWO_URLS.matcher(line).lookingAt() && inWords.apply(line)[0] > 1;
       Predicate<String> fits =
-          line -> {
-            long[] inWords =
-                Stream.of((line.strip() + " ").split(" +", 3)).mapToLong(count).toArray();
-            return !has(line, '\t')
-                && !TWO_URLS.matcher(line).lookingAt()
-                && inWords[0] > 1
-                && (joinedUrls.matcher(line).lookingAt()
-                    || (count.applyAsLong(line) == expected && inWords[0] != inWords[1]));
-          };
-      if (nearlyAll(lines, fits)) {
+          line ->
+              joinedUrls.matcher(line).lookingAt()
+                  || (!urlsFollow
+                      && count.applyAsLong(line) == expected
+                      && inWords.apply(line)[0] != inWords.apply(line)[1]);
+      if (nearlyAll(lines, startsWithFields.and(fits))) {
         return other;
+      } else if (!urlsFollow
+          && nearlyAll(lines, startsWithFields)
+          && !nearlyAll(lines, line -> holdsWithinSecondWord(line, other))
+          && lines.stream().anyMatch(line -> count.applyAsLong(line) > inWords.apply(line)[0])) {
+        doubtful = Optional.of(other);
       }
     }
+    if (doubtful.isPresent()) {
+      throw new BadInputException(
+          "%s: its columns depend on what separates them; add --separator %s if that does, or --separator space if it is part of the ids"
+              .formatted(location, spell(doubtful.get())));
+    }
     return ' ';
+  }
+
+  /** As a second id would, if the first has that sign within it. */
+  private static boolean holdsWithinSecondWord(String line, char sign) {
+    String second = (line.strip() + " ").split(" +", 3)[1];
+    return second.indexOf(sign) > 0 && second.indexOf(sign) < second.length() - 1;
   }
 
   /** R quotes all names, and those fields that are not numbers. */

@@ -59,7 +59,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     HeaderLine header = HeaderLine.NONE;
     if (split.start() == 0 || HeaderLine.mayExist(dialect, split.settings())) {
       TextWindow head = new TextWindow(input.bytesFrom(first), first, first);
-      header = HeaderLine.read(head, dialect, input, sink);
+      header = HeaderLine.read(head, dialect, input, compression, sink);
       first = head.position();
     }
     // Starting a byte early tells whether a line begins exactly at the split's start.
@@ -89,7 +89,13 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
       checkEnd(window, input, dialect, sink);
       window.skipByteOrderMark();
-      readRecords(window, dialect, HeaderLine.read(window, dialect, input, sink), input, sink, log);
+      readRecords(
+          window,
+          dialect,
+          HeaderLine.read(window, dialect, input, compression, sink),
+          input,
+          sink,
+          log);
     } catch (IOException e) {
       throw input.damaged(compression.toString(), e);
     }

@@ -128,6 +128,11 @@ abstract class UnreadSplits implements KernelInput {
   }
 
   @Override
+  public boolean isReadByKernels() {
+    return !readings.isEmpty();
+  }
+
+  @Override
   public long bytes() {
     return 0;
   }
