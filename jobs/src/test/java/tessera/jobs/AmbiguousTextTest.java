@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.jobs.dedup.Dedup;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.pagerank.PageRank;
 import tessera.testkit.JobResult;
@@ -321,6 +322,46 @@ class AmbiguousTextTest {
     Map<String, String> ranks = rank("links --ids text --columns 0,1").byKey();
 
     assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("a", "b", "c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --ids text", " --columns 0,1"})
+  void filesWithTheSameNamesInAnotherOrderAreNotReadByPosition(String options) {
+    tester.file("in/a.csv", "buyer,seller\n1,2\n").file("in/b.csv", "Seller,Buyer\n4,3\n");
+    tester.file("plain", "1 2\n3 4\n");
+
+    assertThatThrownBy(() -> rank("in --header" + options))
+        .hasMessageContainingAll("a.csv", "b.csv", "by name");
+    assertThat(rank("in --header --columns buyer,seller").byKey()).isEqualTo(rank("plain").byKey());
+  }
+
+  @Test
+  void changesWithTheSameNamesInAnotherOrderAreNotReadByPosition() {
+    tester.file("a.csv", "buyer,seller\n1,2\n").file("b.csv", "seller,buyer\n4,3\n");
+
+    assertThatThrownBy(() -> rank("a.csv --header --changes b.csv"))
+        .hasMessageContaining("by name");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "z"})
+  void memberThatAPartOfJsonLeavesOutShiftsNoPosition(String name) {
+    tester.file("in/m.json", "{'session':7,'page':1,'link':2,'clicks':9}\n".replace('\'', '"'));
+    tester.file("in/" + name + ".json", "{'page':3,'link':4,'clicks':9}\n".replace('\'', '"'));
+
+    assertThatThrownBy(() -> rank("in --columns 1,2")).hasMessageContaining("by name");
+    assertThatThrownBy(() -> tester.run(Dedup::new, "--input=in", "--columns=1,2"))
+        .hasMessageContaining("by name");
+    assertThat(rank("in --columns page,link").byKey()).containsOnlyKeys("1", "2", "3", "4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --columns 0,1"})
+  void filesWithOtherNamesAreReadByPosition(String options) {
+    tester.file("in/a.csv", "user,item\n1,2\n").file("in/b.csv", "item,tag\n2,3\n");
+    tester.file("in/c.csv", "User,Item,weight\n4,2,1\n").file("plain", "1 2\n2 3\n4 2\n");
+
+    assertThat(rank("in --header" + options).byKey()).isEqualTo(rank("plain").byKey());
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.records.ChosenColumns;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
 import tessera.formats.records.ValueType;
@@ -93,6 +94,26 @@ record ColumnChoice(
     String list = schema.field(choose().get(1)).list();
     return (third && requested.isEmpty() && kind == Columns.LINKS && !choose().contains(2))
         || schema.find(list.isEmpty() ? "weight" : list + ".weight").isPresent();
+  }
+
+  /** For edges whose columns have names, but may have been chosen by their positions. */
+  Optional<ChosenColumns> byPosition() {
+    if (!kind.areEdges() || !schema.hasNames() || isTextRows()) {
+      return Optional.empty();
+    }
+    List<Integer> tested =
+        options.filterColumns().stream()
+            .filter(ChosenColumns::isPosition)
+            .map(this::filtered)
+            .toList();
+    boolean positions =
+        requested.isEmpty()
+            ? !schema.isTyped()
+            : requested.stream().anyMatch(ChosenColumns::isPosition);
+    Stream<Integer> chosen = choose().stream().limit(Math.max(2, requested.size()));
+    return positions || !tested.isEmpty()
+        ? Optional.of(ChosenColumns.of(schema, Stream.concat(chosen, tested.stream()).toList()))
+        : Optional.empty();
   }
 
   /** Tells a user which columns are read as what. */

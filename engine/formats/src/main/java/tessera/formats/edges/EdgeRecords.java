@@ -150,6 +150,9 @@ abstract sealed class EdgeRecords implements RecordSink
     if (schema.format() == Schema.Format.PARQUET && kind.areEdges() && split.start() == 0) {
       seen.parquetColumns = Optional.of(choice.note());
     }
+    if (split.start() == 0 && !rules.isEarlier()) {
+      seen.byPosition = choice.byPosition().stream().toList();
+    }
     hasNumber = choice.hasNumber();
     weightMayBeAnything =
         options.savesWeights()

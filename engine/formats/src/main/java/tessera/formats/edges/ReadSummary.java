@@ -1,5 +1,6 @@
 package tessera.formats.edges;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -7,6 +8,7 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Row;
 import tessera.core.input.BadRecords;
+import tessera.formats.records.ChosenColumns;
 
 /**
  * What reading some splits found besides their edges. A loader adds up the summaries of its first
@@ -21,6 +23,7 @@ import tessera.core.input.BadRecords;
  * @param doubtfulCommentsIn a file of text ids with a comment that may have been meant as a record
  * @param missingEntries how many more entries files of Matrix Market announce than they have
  * @param parquetColumns a note on the columns that were read of a Parquet file
+ * @param byPosition what positions chose in files of edges whose columns have names
  */
 public record ReadSummary(
     BadRecords badRecords,
@@ -33,7 +36,8 @@ public record ReadSummary(
     Optional<String> doubtfulCommentsIn,
     long missingEntries,
     Optional<String> parquetColumns,
-    RuleCounts ruleCounts) {
+    RuleCounts ruleCounts,
+    List<ChosenColumns> byPosition) {
   public static final ReadSummary EMPTY = ofIds(Row.Type.UINT64, 0, "");
 
   /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
@@ -42,7 +46,18 @@ public record ReadSummary(
     Optional<String> none = Optional.empty();
     return type == Row.Type.UINT64
         ? new ReadSummary(
-            BadRecords.NONE, 0, 0, idBits, none, highBitIn, none, none, 0, none, RuleCounts.NONE)
+            BadRecords.NONE,
+            0,
+            0,
+            idBits,
+            none,
+            highBitIn,
+            none,
+            none,
+            0,
+            none,
+            RuleCounts.NONE,
+            List.of())
         : new ReadSummary(
             BadRecords.NONE,
             0,
@@ -54,7 +69,8 @@ public record ReadSummary(
             none,
             0,
             none,
-            RuleCounts.NONE);
+            RuleCounts.NONE,
+            List.of());
   }
 
   public ReadSummary with(ReadSummary other) {
@@ -69,7 +85,11 @@ public record ReadSummary(
         first(doubtfulCommentsIn, other.doubtfulCommentsIn),
         missingEntries + other.missingEntries,
         first(parquetColumns, other.parquetColumns),
-        ruleCounts.with(other.ruleCounts));
+        ruleCounts.with(other.ruleCounts),
+        other.byPosition.isEmpty()
+            ? byPosition
+            : ChosenColumns.distinct(
+                Stream.concat(byPosition.stream(), other.byPosition.stream())));
   }
 
   /** For a loader that passes a split's bad records on by another way. */
@@ -85,7 +105,8 @@ public record ReadSummary(
         doubtfulCommentsIn,
         missingEntries,
         parquetColumns,
-        ruleCounts);
+        ruleCounts,
+        byPosition);
   }
 
   /** For a file that has ids of the graph, but none of its edges. */
@@ -101,11 +122,16 @@ public record ReadSummary(
         doubtfulCommentsIn,
         missingEntries,
         Optional.empty(),
-        RuleCounts.NONE);
+        RuleCounts.NONE,
+        List.of());
   }
 
-  /** Throws if the whole input has ids that no one type can hold, or lacks entries. */
+  /**
+   * Throws if the whole input has ids that no one type can hold, lacks entries, or has its columns
+   * in several orders.
+   */
   public void check() {
+    ChosenColumns.requireSameOrder(byPosition);
     if (missingEntries != 0) {
       throw new BadInputException(
           "the Matrix Market input has %d entries %s than its line of sizes says%s"

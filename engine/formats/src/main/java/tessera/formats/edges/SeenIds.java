@@ -1,7 +1,9 @@
 package tessera.formats.edges;
 
+import java.util.List;
 import java.util.Optional;
 import tessera.api.Row;
+import tessera.formats.records.ChosenColumns;
 import tessera.formats.records.RecordFiles;
 
 /**
@@ -20,6 +22,8 @@ final class SeenIds {
   long missingEntries;
 
   Optional<String> parquetColumns = Optional.empty();
+
+  List<ChosenColumns> byPosition = List.of();
 
   /** Whether a line that was skipped as a comment may start with an id. */
   boolean doubtfulComments;
@@ -55,6 +59,7 @@ final class SeenIds {
         doubtfulComments ? Optional.of(location) : Optional.empty(),
         missingEntries,
         parquetColumns,
-        ruleCounts);
+        ruleCounts,
+        byPosition);
   }
 }

@@ -2,6 +2,7 @@ package tessera.formats.parsed;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -32,10 +33,13 @@ import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
+import tessera.formats.records.ChosenColumns;
 import tessera.formats.records.FormatOption;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
+import tessera.formats.records.Schema;
+import tessera.formats.records.Selection;
 import tessera.formats.records.TableCheck;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
@@ -128,6 +132,7 @@ public final class RecordTable<T> implements KernelInput {
       if (absence.isPresent() && !sink.allows(absence.get())) {
         throw absence.get().refusal();
       }
+      requireSameOrder(scan.splits());
     }
     int[] partitions = scan.assignToPartitions(steps.placement());
     long contents = Scan.hashOfFiles(scan.splits());
@@ -145,6 +150,43 @@ public final class RecordTable<T> implements KernelInput {
       counts.put("bad_records", read.badRecords());
     }
     return new Loaded(counts, read.layout().encode());
+  }
+
+  /** Opens each file here, if positions choose among names, since a load need read none. */
+  private void requireSameOrder(List<Split> all) throws IOException {
+    List<Split> starts = all.stream().filter(split -> split.start() == 0).toList();
+    if (starts.size() < 2
+        || input().columns().stream().noneMatch(ChosenColumns::isPosition)
+        || schemaOf(starts.getFirst()).filter(schema -> !schema.hasNames()).isPresent()) {
+      return;
+    }
+    List<Optional<ChosenColumns>> chosen =
+        files
+            .files()
+            .askEach(
+                starts,
+                split ->
+                    schemaOf(split)
+                        .filter(schema -> !schema.fields().isEmpty())
+                        .map(
+                            schema -> ChosenColumns.of(schema, schema.resolve(input().columns()))));
+    ChosenColumns.requireSameOrder(
+        ChosenColumns.distinct(chosen.stream().flatMap(Optional::stream)));
+  }
+
+  /** Empty if the split has no records. */
+  private Optional<Schema> schemaOf(Split split) throws IOException {
+    List<Schema> found = new ArrayList<>();
+    files.sample(
+        List.of(split),
+        new ParsingSink<>(records.source(), confirmsComments, () -> {}, _ -> {}) {
+          @Override
+          public Selection select(Schema schema) {
+            found.add(schema);
+            throw new EndOfSample();
+          }
+        });
+    return found.stream().findFirst();
   }
 
   /** From a sample of the records. */

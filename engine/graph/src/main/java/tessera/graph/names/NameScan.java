@@ -19,6 +19,7 @@ import tessera.core.stage.Task;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.RuleCounts;
+import tessera.formats.records.ChosenColumns;
 import tessera.graph.input.NameForm;
 import tessera.graph.load.FirstPass;
 import tessera.protocol.Placement;
@@ -161,6 +162,7 @@ final class NameScan implements Numbering.Source {
                       .filter(report -> report.length > 0)
                       .map(report -> Wire.decode(ReadSummary.class, report))
                       .reduce(ReadSummary.EMPTY, ReadSummary::with);
+              ChosenColumns.requireSameOrder(summary.byPosition());
               summary.notes().forEach(stages::note);
               summaries = found.summaries();
               return new Recorded(
