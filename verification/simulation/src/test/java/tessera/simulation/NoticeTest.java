@@ -7,6 +7,8 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -342,6 +344,21 @@ class NoticeTest extends CountingCluster {
           assertThat(holdersOfEachFile()).isNotEmpty().noneMatch(leavers::containsAll);
           return holdersOfEachFile().stream().flatMap(List::stream).noneMatch(drained::contains);
         });
+  }
+
+  @Test
+  void repairDoesNotTakeAFileFromTheOnlyWorkerThatStays() {
+    publish();
+    List<String> holders = holdersOfEachFile().getFirst();
+    Map<String, Machine> others = new TreeMap<>();
+    cluster.workers().forEach(each -> others.put(cluster.nameOf(each), each));
+    var _ = others.remove(holders.getFirst()).disk().health().fill();
+    takeAway(others.remove(holders.getLast()));
+
+    others.keySet().forEach(name -> client.ask(new Request.GiveNotice(name), _ -> {}));
+
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(holdersOfEachFile().getFirst()).contains(holders.getFirst());
   }
 
   private List<List<String>> holdersOfEachFile() {

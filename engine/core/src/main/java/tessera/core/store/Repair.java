@@ -359,7 +359,8 @@ final class Repair implements CopyCount.Findings {
       if (yields && copy.isWaiting()) {
         return Optional.empty();
       }
-      int leastRemaining = handsOver || isRescue ? census.remaining(file) + 1 : 0;
+      int remaining = census.remaining(file);
+      int leastRemaining = handsOver || isRescue ? remaining + 1 : Math.min(remaining, 1);
       int leastSpread = lacksCopies(file) || handsOver ? 0 : spreadOf(census.liveHolders(file)) + 1;
       copy.advance(
           isRescue ? copy.cheapestRescue(candidates, possibleCopies) : candidates,
