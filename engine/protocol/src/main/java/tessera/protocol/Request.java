@@ -382,11 +382,13 @@ public sealed interface Request {
    * Starts to copy saved data into an existing directory. Ends with {@link Reply.BackedUp}.
    *
    * @param submission if present, no job with another one is meant
+   * @param volumes what the client sees at the directory's parent
    */
-  record BackUp(long id, String name, Kind kind, Optional<Long> submission, String location)
+  record BackUp(
+      long id, String name, Kind kind, Optional<Long> submission, String location, Volumes volumes)
       implements OfBackups {
     public BackUp(long id, String name, Kind kind, String location) {
-      this(id, name, kind, Optional.empty(), location);
+      this(id, name, kind, Optional.empty(), location, Volumes.NONE);
     }
 
     /** What the name may be that of. */

@@ -101,9 +101,13 @@ public record BackupClient(
   /** Returns once the backup is complete and durable. */
   public BackupContents backUp(long id, String name, Request.BackUp.Kind kind) throws IOException {
     duringOutages(() -> directory.claim(id));
+    Volumes volumes =
+        Volumes.seenAt(directory.location(), directory.files().mounts())
+            .only(directory.location()::equals);
     BackupContents backup;
     try {
-      var request = new Request.BackUp(id, name, kind, directory.dataLocation(id));
+      var request =
+          new Request.BackUp(id, name, kind, Optional.empty(), directory.dataLocation(id), volumes);
       Poller poller = new Poller(id, () -> session.ask(request), () -> {});
       Optional<byte[]> encoded = Optional.empty();
       while (encoded.isEmpty()) {

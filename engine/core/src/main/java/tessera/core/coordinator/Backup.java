@@ -23,7 +23,10 @@ import tessera.core.driver.program.History;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest;
+import tessera.core.store.PathCheck;
 import tessera.core.store.Store;
+import tessera.core.store.StoreLayout;
+import tessera.core.task.TickClock;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -50,6 +53,10 @@ final class Backup extends BackupOperation {
 
   private final Catalog catalog;
   private final Jobs jobs;
+  private final TickClock clock;
+
+  /** Otherwise a worker beside the command could write it all under a bare mount point. */
+  private final Optional<PathCheck> pathCheck;
 
   /** Narrowed to the job or table that first had the name. */
   private Request.BackUp request;
@@ -61,11 +68,19 @@ final class Backup extends BackupOperation {
   private byte[] encoded = {};
   private int checksum;
 
-  Backup(Request.BackUp request, Store store, Catalog catalog, Jobs jobs) {
+  Backup(Request.BackUp request, Store store, TickClock clock, Catalog catalog, Jobs jobs) {
     super(store);
     this.catalog = catalog;
     this.jobs = jobs;
     this.request = request;
+    this.clock = clock;
+    String data = request.location();
+    pathCheck =
+        PathCheck.isNeededFor(StoreLayout.parentOf(data), request.volumes())
+            ? Optional.of(
+                PathCheck.forSomeWorkers(
+                    store, data, "the machine of this command", request.volumes()))
+            : Optional.empty();
     writing = true;
     narrow();
   }
@@ -104,7 +119,12 @@ final class Backup extends BackupOperation {
     if (kinds.size() == 1) {
       request =
           new Request.BackUp(
-              request.id(), request.name(), kinds.getFirst(), submission, request.location());
+              request.id(),
+              request.name(),
+              kinds.getFirst(),
+              submission,
+              request.location(),
+              request.volumes());
     }
   }
 
@@ -203,7 +223,8 @@ final class Backup extends BackupOperation {
   void advance() {
     BackupContents source = state.orElseThrow();
     Optional<Manifest> copied = copies.result(0);
-    if (copied.isPresent()) {
+    pathCheck.ifPresent(check -> check.advance(clock.now()));
+    if (copied.isPresent() && pathCheck.stream().allMatch(PathCheck::isFoundByEnough)) {
       LOG.info("copied {} to {}", source.describe(), request.location());
       boolean job = source.subject() instanceof BackupContents.Job;
       Optional<Manifest> data =
@@ -227,6 +248,13 @@ final class Backup extends BackupOperation {
       // Its directory has gone with it, which workers take for a missing mount.
       takeLatestState();
     }
+  }
+
+  @Override
+  String problem() {
+    return copies.problem().isEmpty()
+        ? pathCheck.flatMap(PathCheck::problem).orElse("")
+        : copies.problem();
   }
 
   /** A large backup is dropped with its last part. If that is lost on its way, it starts again. */

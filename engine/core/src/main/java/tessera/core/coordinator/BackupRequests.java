@@ -81,7 +81,7 @@ final class BackupRequests {
       return;
     }
     if (starts && request instanceof Request.BackUp backUp) {
-      Backup backup = new Backup(backUp, store, catalog, jobs);
+      Backup backup = new Backup(backUp, store, clock, catalog, jobs);
       transfers.put(request.id(), backup);
       term.confirm(backup::takeLatestState);
     } else if (starts && request instanceof Request.Restore restore) {

@@ -22,7 +22,10 @@ public final class PathCheck {
   /** Stands for the directory in a worker's answer. */
   private static final SavedFileName ANY_FILE = new SavedFileName(0, 0);
 
+  private static final int PATIENCE_TICKS = 5 * Ticks.PER_SECOND;
+
   private final Store store;
+  private final long begunTick;
   private final String maker;
   private final FileCopier.Inspect look;
   private final Set<Member> asked = new HashSet<>();
@@ -41,15 +44,17 @@ public final class PathCheck {
   private PathCheck(Store store, String directory, String maker, Volumes excusing) {
     this.store = store;
     this.maker = maker;
+    begunTick = store.clock.now();
     look = new FileCopier.Inspect(directory, new Inspection.Presence(ANY_FILE, excusing));
   }
 
   /**
-   * For a directory that the leader has made in a store. Not every worker needs a store, so one
-   * that {@linkplain #lacksMount lacks the leader's mount} counts as finding it.
+   * For a directory that not every worker needs, as in a store or a backup. One that {@linkplain
+   * #lacksMount lacks the maker's mount} of its parent counts as finding it.
    */
-  static PathCheck ofStore(Store store, String directory, Volumes seenByLeader) {
-    return new PathCheck(store, directory, "the leader", seenByLeader);
+  public static PathCheck forSomeWorkers(
+      Store store, String directory, String maker, Volumes seenByMaker) {
+    return new PathCheck(store, directory, maker, seenByMaker);
   }
 
   /**
@@ -98,8 +103,16 @@ public final class PathCheck {
         && store.staying().stream().allMatch(worker -> finding.contains(worker.name()));
   }
 
-  /** Whether none has missed it, and only a minority has yet to answer. */
-  boolean isFoundByMost() {
+  /** Whether none has missed it, and at most a minority has not answered in time. */
+  public boolean isFoundByEnough() {
+    return isFoundByAll() || (isLate() && isFoundByMost());
+  }
+
+  boolean isLate() {
+    return store.clock.now() - begunTick >= PATIENCE_TICKS;
+  }
+
+  private boolean isFoundByMost() {
     List<Member> workers = store.staying();
     long finders = workers.stream().filter(worker -> finding.contains(worker.name())).count();
     return missing.isEmpty() && 2 * finders > workers.size();

@@ -45,7 +45,7 @@ public record StoreLayout(String store, String job) {
     return isJobDirectory(directory) ? directory + "/checkpoint" : directory;
   }
 
-  static String parentOf(String location) {
+  public static String parentOf(String location) {
     return location.substring(0, Math.max(0, location.lastIndexOf('/')));
   }
 

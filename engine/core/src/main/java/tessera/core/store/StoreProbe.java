@@ -21,9 +21,7 @@ import tessera.protocol.Volumes;
 final class StoreProbe {
   private static final Logger LOG = LoggerFactory.getLogger(StoreProbe.class);
 
-  /** Then a new attempt forgets the workers that have gone, and sees a mount that has come. */
-  private static final int CHECK_TICKS = 5 * Ticks.PER_SECOND;
-
+  /** A new attempt forgets the workers that have gone, and sees a mount that has come. */
   private static final int RETRY_TICKS = 2 * Ticks.PER_SECOND;
 
   private record Attempt(String probe, Volumes volumes, PathCheck check, long begunTick) {}
@@ -87,7 +85,11 @@ final class StoreProbe {
         Volumes.NONE,
         volumes -> {
           var attempt =
-              new Attempt(probe, volumes, PathCheck.ofStore(store, probe, volumes), begunTick);
+              new Attempt(
+                  probe,
+                  volumes,
+                  PathCheck.forSomeWorkers(store, probe, "the leader", volumes),
+                  begunTick);
           if (PathCheck.isNeededFor(location, volumes)) {
             checking = Optional.of(attempt);
           } else {
@@ -104,10 +106,9 @@ final class StoreProbe {
   private void advance(Attempt attempt) {
     PathCheck check = attempt.check;
     check.advance(store.clock.now());
-    boolean late = store.clock.now() - attempt.begunTick >= CHECK_TICKS;
+    boolean late = check.isLate();
     int present = store.staying().size();
-    if (present >= store.copyCount.needed()
-        && (check.isFoundByAll() || (late && check.isFoundByMost()))) {
+    if (present >= store.copyCount.needed() && check.isFoundByEnough()) {
       pass(
           attempt,
           store.membership.absent().isEmpty() && present >= store.membership.inheritedCopies());
