@@ -101,6 +101,24 @@ class ConfirmationTest extends CountingCluster {
   }
 
   @Test
+  void readShowsNothingThatOnlyWorkersWhichMayEraseTheirDisksHave() {
+    serveOneKey();
+    List<Machine> leavers = List.copyOf(cluster.workers());
+    leavers.forEach(each -> cluster.giveNotice(each, Duration.ofSeconds(25), _ -> {}));
+    world.eventQueue().runFor(5 * SECOND);
+    leavers.forEach(Machine::refuseSharedWrites);
+    client.ask(adding(1, "held"), _ -> {});
+    world.eventQueue().runFor(8 * SECOND);
+
+    client.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    world.eventQueue().runFor(8 * SECOND);
+
+    assertThat(replies).noneMatch(Reply.Served.class::isInstance);
+    replaceAll(false);
+    await(() -> get("job") == 101);
+  }
+
+  @Test
   void tableIsPublishedOnlyOnceTheStoreHasIt() {
     Submission job = submit(counting(2).withArguments(List.of("--publish=table")).withStore(STORE));
     cluster.workers().forEach(Machine::refuseSharedWrites);

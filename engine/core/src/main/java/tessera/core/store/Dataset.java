@@ -355,6 +355,14 @@ public final class Dataset {
         .anyMatch(repair.census()::isLost);
   }
 
+  /** Whether some file is only on workers that may take their disks away unannounced. */
+  public boolean restsOnExcused() {
+    return latest().stream()
+        .flatMap(each -> each.files().stream())
+        .filter(file -> !file.isShared())
+        .anyMatch(repair.census()::restsOnExcused);
+  }
+
   /** Whether a drain waits for a file of which every copy is known to be gone. */
   public boolean blocksDrainForGood() {
     CopyCount.Census census = repair.census();

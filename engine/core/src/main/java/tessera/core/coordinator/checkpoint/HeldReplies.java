@@ -98,7 +98,12 @@ public final class HeldReplies {
   private boolean mayShow(long checkpoint) {
     return dataset
         .storeCopy()
-        .map(copy -> dataset.hasWriters() && copy.isStalledOrSilent() && copy.reveal(checkpoint))
+        .map(
+            copy ->
+                dataset.hasWriters()
+                    && copy.isStalledOrSilent()
+                    && !dataset.restsOnExcused()
+                    && copy.reveal(checkpoint))
         .orElse(true);
   }
 
