@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,6 +114,21 @@ class ParquetInputTest {
       assertThatThrownBy(() -> Read.links(file, 300), "byte %d", position)
           .isInstanceOf(BadInputException.class);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void filesThatWereJoinedAreNotReadInPart(boolean bloomFilters) throws IOException {
+    Path file = directory.resolve("edges.parquet");
+    try (var writer = writerOf(file, SCHEMA).withBloomFilterEnabled(bloomFilters).build()) {
+      writer.write(new SimpleGroup(SCHEMA).append("src", 1L).append("dst", 2L));
+    }
+    assertThat(Read.links(file, 1 << 20)).hasSize(1);
+
+    Files.write(file, Files.readAllBytes(file), StandardOpenOption.APPEND);
+    assertThatThrownBy(() -> Read.links(file, 1 << 20))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("several files");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package tessera.formats.parquet;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -31,6 +33,9 @@ final class FooterCheck {
   /** The footer's length, and the magic number. */
   private static final int TAIL_BYTES = 8;
 
+  /** Some writers put more after a column than the footer says, but not this much. */
+  private static final int UNLISTED_BYTES = 64 << 10;
+
   private FooterCheck() {}
 
   /** Returns the number of rows, or throws if the footer contradicts itself. */
@@ -50,7 +55,43 @@ final class FooterCheck {
     }
     // Some early writers left the total at 0.
     require(rows == footer.getNum_rows() || footer.getNum_rows() == 0, "its counts of rows differ");
+    if (rows > 0 && !input.rules.isEarlier()) {
+      requireOneFile(input, start - endOfData(footer));
+    }
     return rows;
+  }
+
+  /**
+   * The footer of files that were joined is the last one's, but its offsets lead into the first.
+   * The last one then begins after as many bytes as the footer does not account for.
+   */
+  private static void requireOneFile(OpenSplit input, long unaccounted) throws IOException {
+    if (unaccounted > TAIL_BYTES && unaccounted < input.fileBytes) {
+      long from = Math.max(0, unaccounted - UNLISTED_BYTES);
+      byte[] bytes = input.peekFrom(from).readNBytes((int) (unaccounted - from) + Integer.BYTES);
+      require(
+          !new String(bytes, ISO_8859_1).contains("PAR1PAR1"),
+          "it is several files joined, which Parquet does not allow; give their directory");
+    }
+  }
+
+  private static long endOfData(FileMetaData footer) {
+    long end = 0;
+    for (RowGroup group : footer.getRow_groups()) {
+      for (ColumnChunk chunk : group.getColumns()) {
+        ColumnMetaData column = chunk.getMeta_data();
+        long dictionary = column.getDictionary_page_offset();
+        long start =
+            dictionary > 0
+                ? Math.min(dictionary, column.getData_page_offset())
+                : column.getData_page_offset();
+        end = Math.max(end, start + column.getTotal_compressed_size());
+        end = Math.max(end, column.getBloom_filter_offset() + column.getBloom_filter_length());
+        end = Math.max(end, chunk.getColumn_index_offset() + chunk.getColumn_index_length());
+        end = Math.max(end, chunk.getOffset_index_offset() + chunk.getOffset_index_length());
+      }
+    }
+    return end;
   }
 
   /**
