@@ -49,6 +49,10 @@ public final class Times {
 
   private static final Pattern EUROPEAN_ZONE = Pattern.compile("(?<![A-Z])([WCME]ES?T|BST)$");
 
+  private static final Pattern TWELVE_HOURS =
+      Pattern.compile(
+          "(?i)(?<=[ T_-])(0?[1-9]|1[0-2])(:\\d\\d(?::\\d\\d(?:[.,]\\d+)?)?) ?([ap])m\\b");
+
   /** No two zones differ by more. */
   private static final int MOST_DAYS_BETWEEN_ZONES = 2;
 
@@ -77,8 +81,8 @@ public final class Times {
 
   /** A time that names no zone is in UTC, and a date is its midnight. */
   static Instant parse(String text) {
-    String bare =
-        NAME_AFTER_OFFSET.matcher(SPACES.matcher(text.strip()).replaceAll(" ")).replaceFirst("$1");
+    String bare = in24Hours(SPACES.matcher(text.strip()).replaceAll(" "));
+    bare = NAME_AFTER_OFFSET.matcher(bare).replaceFirst("$1");
     bare =
         EUROPEAN_ZONE
             .matcher(bare)
@@ -102,6 +106,29 @@ public final class Times {
     } catch (DateTimeException _) {
       throw new BadRecordException("a time such as 2027-01-31 23:59:00");
     }
+  }
+
+  private static String in24Hours(String time) {
+    if (time.indexOf('M') < 0 && time.indexOf('m') < 0) {
+      return time;
+    }
+    return TWELVE_HOURS
+        .matcher(time)
+        .replaceFirst(
+            found -> {
+              int hour =
+                  Integer.parseInt(found.group(1)) % 12
+                      + (found.group(3).equalsIgnoreCase("p") ? 12 : 0);
+              return (hour < 10 ? "0" : "") + hour + found.group(2);
+            });
+  }
+
+  /** Whether text that is no time that can be read may be one, on the other side of this time. */
+  static boolean isUnclearBeside(String text, String time) {
+    return OUT_OF_ORDER.matcher(text).find()
+        || (mayBeTime(text)
+            && zoneIn(text).filter(zone -> !zone.equals("Z")).isPresent()
+            && !areDaysApart(text, time));
   }
 
   /**
