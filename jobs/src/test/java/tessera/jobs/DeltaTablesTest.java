@@ -64,6 +64,16 @@ class DeltaTablesTest {
   }
 
   @Test
+  void directoriesAboveATableSupplyColumns() throws IOException {
+    tester.file("crawl/day=2027-01-04/part-0.jsonl", "{\"src\":1,\"dst\":4}\n");
+    table("crawl/day=2027-01-05", "a", 5, "i", "integer");
+
+    assertThat(pages("--input=crawl/day=*", "--where=day >= '2027-01-04'"))
+        .containsOnly("1", "4", "5");
+    assertThat(pages("--input=crawl/day=*", "--latest-by=day")).containsOnly("1", "5");
+  }
+
+  @Test
   void tablesWhoseNamesGiveNoOrderAreRefusedAsChanges() throws IOException {
     table("changes/monday", "a", 4, "i", "integer");
     table("changes/friday", "b", 5, "i", "integer");

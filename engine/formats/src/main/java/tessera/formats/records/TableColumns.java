@@ -50,11 +50,11 @@ public final class TableColumns {
         declared.put(number, column);
       }
     }
-    boolean hasPartitions =
-        !input.rules.isEarlier() && part.isEmpty() && !FRAME.matcher(stored.location()).find();
+    boolean hasPartitions = !input.rules.isEarlier() && !FRAME.matcher(stored.location()).find();
+    // Within a table only its log says what a file's partition is.
+    String path = part.map(each -> each.table() + "/").orElse(stored.location());
     // The innermost directory wins.
-    for (MatchResult directory :
-        PARTITION.matcher("/" + stored.location()).results().toList().reversed()) {
+    for (MatchResult directory : PARTITION.matcher("/" + path).results().toList().reversed()) {
       String name = unescape(directory.group(1));
       String value = unescape(directory.group(2));
       if (all.find(name).isEmpty() && hasPartitions) {
