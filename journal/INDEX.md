@@ -61,6 +61,7 @@ This page is written by journal/make-index.
 - [The load as tasks](decisions/load-as-tasks.md)
 - [The memory of a graph's load, and of the job after it](decisions/load-memory.md)
 - [The load on wide clusters, and what is left of its cost](decisions/load-on-wide-clusters.md)
+- [Four places still match the text of a message](decisions/matching-text.md)
 - [Deciding who is dead, and what follows](decisions/membership.md)
 - [The merge of names on large clusters](decisions/merge-at-scale.md)
 - [Merging objects: a hash table, larger bins, and a merge for counts](decisions/merging-objects.md)
@@ -157,6 +158,7 @@ This page is written by journal/make-index.
 - [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
 - [The first measurements on one machine](measurements/performance-first-results.md)
 - [What became of the 136 entries of a review of 0.2.0](measurements/review-of-0.2.0.md)
+- [Rival clusters on a mount that caches did not mix their files](measurements/rival-clusters-on-a-caching-mount.md)
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
@@ -271,10 +273,12 @@ This page is written by journal/make-index.
 - [A backup that was copied over a controller's files still passed for a restart](bugs/controller-disks/backup-copied-over-controllers-undoes-update.md)
 - [A damaged jar on the leader's disk failed every backup of its job](bugs/controller-disks/backup-fails-for-leaders-damaged-jar.md)
 - [The backup of a long history killed the controllers](bugs/controller-disks/backup-of-long-history-kills-controllers.md)
+- [An old backup of the only controller was served at the upgrade](bugs/controller-disks/backup-of-the-only-controller-is-served-at-the-upgrade.md)
 - [Clients with short timeouts never left a silent controller](bugs/controller-disks/clients-never-leave-silent-controller.md)
 - [A default local cluster lost every table with one directory](bugs/controller-disks/cluster-up-loses-tables-with-one-disk.md)
 - [On a user's ensemble, a new controller was listed before it had the jobs' jars](bugs/controller-disks/controller-is-listed-before-it-has-jars.md)
 - [A controller with a bad disk misjudged who could replace it](bugs/controller-disks/controller-misjudges-its-replacements.md)
+- [A controller's files that were put back got a new id at every later start](bugs/controller-disks/copied-files-get-a-new-id-at-every-start.md)
 - [Under systemd, a controller that could not bind its dashboard stayed down](bugs/controller-disks/dashboard-port-in-use-stops-controller-for-good.md)
 - [`drain` returned while its worker had the third copy of the records](bugs/controller-disks/drain-does-not-wait-for-the-next-witness.md)
 - [`drain` returned while the worker had the third copy of a jar](bugs/controller-disks/drain-leaves-jar-with-two-copies.md)
@@ -333,6 +337,7 @@ This page is written by journal/make-index.
 - [Every leader exited on the records of an earlier build of format 10](bugs/controller-disks/upgrade-within-format-10-ends-every-controller.md)
 - [Adding a worker to end a drain stopped all saving](bugs/controller-disks/waiting-drain-stops-saving-when-a-worker-is-added.md)
 - [A cluster on YARN was ended, with its data, though nobody had asked](bugs/controller-disks/yarn-ends-a-cluster-that-has-saved-data.md)
+- [`yarn up` started clusters that YARN would delete](bugs/controller-disks/yarn-ends-a-cluster-unasked.md)
 
 ## Bugs: [Too few copies](bugs/copies/README.md)
 
@@ -348,7 +353,9 @@ This page is written by journal/make-index.
 - [Damaged stripes passed the check at start](bugs/copies/damaged-stripes-pass-the-check-at-start.md)
 - [A disk that failed under a live worker was never repaired](bugs/copies/dead-disk-is-never-repaired.md)
 - [A drain gave up a version that had two good copies](bugs/copies/drain-gives-up-a-version-with-two-good-copies.md)
+- [A drain moved a table onto workers that had been released](bugs/copies/drain-moves-a-table-onto-workers-that-have-left.md)
 - [A drain took a published table from three copies to one](bugs/copies/drain-takes-table-down-to-one-copy.md)
+- [A drain that timed out said that the cluster did not answer](bugs/copies/drain-that-times-out-blames-the-cluster.md)
 - [A drain waited for a version that workers and store had both lost](bugs/copies/drain-waits-for-a-version-that-the-store-lost.md)
 - [A lost and dropped graph held up every drain](bugs/copies/dropped-lost-graph-blocks-every-drain.md)
 - [An emptied store never got a table of 0.2.0 again](bugs/copies/emptied-store-never-gets-an-upgraded-table-again.md)
@@ -364,6 +371,7 @@ This page is written by journal/make-index.
 - [What 0.2.0 restored had no store after the upgrade either](bugs/copies/job-restored-before-the-upgrade-never-gets-the-store.md)
 - [Nothing could be saved where a file system has large blocks](bugs/copies/large-block-file-system-saves-nothing.md)
 - [A large lookup failed on healthy disks](bugs/copies/large-lookup-fails-on-healthy-disks.md)
+- [The last holder exited with 0 after a brief fault of its disk](bugs/copies/last-holder-exits-with-0-after-a-brief-disk-fault.md)
 - [Updates were acknowledged on top of files that a slow disk had lost](bugs/copies/late-listing-hides-lost-files.md)
 - [A job whose members' disks all fail cannot save](bugs/copies/members-disks-all-fail.md)
 - [A new leader let a serving job go down to one copy](bugs/copies/new-leader-forgets-three-copies.md)
@@ -376,9 +384,12 @@ This page is written by journal/make-index.
 - [Copies were left on one machine or in one rack](bugs/copies/rack-label-puts-copies-on-one-machine.md)
 - [On three workers, reads wait for one full disk](bugs/copies/reads-wait-for-a-third-disk.md)
 - [A job stayed stuck although a hung disk had recovered](bugs/copies/recovered-disk-does-not-unblock-service.md)
+- [A repair took a file from the only worker that stayed](bugs/copies/repair-takes-a-file-from-the-worker-that-stays.md)
 - [Resets of the leader's connections made a repair leave two copies](bugs/copies/resets-make-repair-drop-a-copy.md)
+- [A restore was confirmed on workers that had been released](bugs/copies/restore-is-confirmed-onto-workers-that-have-left.md)
 - [A restore never gave up on an unreadable disk](bugs/copies/restore-never-gives-up-on-an-unreadable-disk.md)
 - [A restore never gave up while one disk hung](bugs/copies/restore-never-gives-up-on-hung-disk.md)
+- [A restored job was recorded after its holders had left](bugs/copies/restored-job-is-recorded-after-its-holders-have-left.md)
 - [A job called its input saved before its store had it](bugs/copies/saved-input-is-announced-before-the-store-has-it.md)
 - [Checkpoints were saved on top of a file that was gone](bugs/copies/saves-on-top-of-lost-file.md)
 - [Silent workers stranded a job whose store was sound](bugs/copies/silent-workers-strand-a-job-with-a-sound-store.md)
@@ -393,8 +404,11 @@ This page is written by journal/make-index.
 - [Two kinds of copy passed for the original](bugs/copies/two-kinds-of-copy-pass-for-the-original.md)
 - [An update on top of a file under repair was lost with two disks](bugs/copies/update-on-a-file-under-repair-is-lost-with-two-disks.md)
 - [Updates were acknowledged on top of a file that had just been deleted](bugs/copies/update-on-top-of-just-deleted-file-is-lost.md)
+- [Workers exited with 0 after a read had shown what the store lacked](bugs/copies/workers-exit-with-0-after-a-read-shows-what-the-store-lacks.md)
+- [Workers exited with 0 just as their table was published](bugs/copies/workers-exit-with-0-as-their-table-is-published.md)
 - [Workers with notice left at once with the only copies](bugs/copies/workers-with-notice-leave-at-once-with-the-only-copies.md)
 - [Decommissioning the workers' machine under YARN lost a table](bugs/copies/yarn-decommissioning-loses-a-table.md)
+- [Decommissioning all workers of a full queue lost what was saved](bugs/copies/yarn-decommissioning-without-room-loses-a-table.md)
 - [`yarn down` deleted a kept graph without `--discard`](bugs/copies/yarn-down-deletes-a-kept-graph.md)
 
 ## Bugs: [Credentials](bugs/credentials/README.md)
@@ -437,6 +451,7 @@ This page is written by journal/make-index.
 - [An open page went over to another cluster that took its port](bugs/dashboard/page-shows-another-cluster.md)
 - [A job in its first load was said to recover from its last checkpoint](bugs/dashboard/recovery-from-a-checkpoint-that-does-not-exist.md)
 - [The part of a first load that is done again does not count as lost](bugs/dashboard/repeated-load-is-not-lost.md)
+- [The dashboard said that a starting worker had no part in its job](bugs/dashboard/starting-worker-has-no-part-in-its-job.md)
 - [Time without a leader does not count as lost](bugs/dashboard/time-without-a-leader-is-not-lost.md)
 
 ## Bugs: [The frontier](bugs/frontier/README.md)
@@ -468,6 +483,7 @@ This page is written by journal/make-index.
 - [On a slow cluster, every `GetURLs` took three round trips](bugs/frontier/slow-cluster-starves-hasty-crawler.md)
 - [A crawler that was always slow never got a large URL](bugs/frontier/slow-crawler-never-gets-large-url.md)
 - [A slow disk cancelled a slow crawler's call, and an ended call kept its extension](bugs/frontier/slow-disk-cancels-slow-crawlers-call.md)
+- [A stall cancelled the call of a slow crawler with a small window](bugs/frontier/stall-cancels-call-with-a-small-window.md)
 - [A crawler that answered no ping ran its gateway out of heap](bugs/frontier/unanswered-pings-exhaust-gateway.md)
 - [One unread answer kept other crawlers from its queues](bugs/frontier/unread-answer-stalls-other-crawlers.md)
 - [An upgrade let blocked hosts be crawled](bugs/frontier/upgrade-lets-blocked-hosts-be-crawled.md)
@@ -485,6 +501,7 @@ This page is written by journal/make-index.
 - [`--by host` on a saved graph counted tables for every page](bugs/input/by-host-of-saved-graph-is-refused.md)
 - [A byte-order mark within a file became part of an id](bugs/input/byte-order-mark-within-a-file.md)
 - [Files that only seemed empty were taken for no data](bugs/input/changes-cut-to-no-bytes-are-ignored.md)
+- [`--changes-since` took a new Delta table for the old one](bugs/input/changes-since-misses-that-delta-table-was-made-anew.md)
 - [`--changes-since` missed that an Iceberg table was replaced](bugs/input/changes-since-misses-that-iceberg-table-was-replaced.md)
 - [`--changes-since` refused an overwrite that only adds](bugs/input/changes-since-refuses-overwrite-that-only-adds.md)
 - [Changes without the column of --where were dropped](bugs/input/changes-without-the-column-of-where-are-dropped.md)
@@ -493,13 +510,16 @@ This page is written by journal/make-index.
 - [Commas in sources became the separator](bugs/input/commas-in-sources-become-the-separator.md)
 - [Commas in the first URL became the separator](bugs/input/commas-in-the-first-url-become-the-separator.md)
 - [A comment after a seed made it a set](bugs/input/comment-after-a-seed-makes-it-a-set.md)
-- [A comment stops a job's second input, and the advice does not help](bugs/input/comment-stops-a-jobs-side-input.md)
+- [A comment above the header stopped sets of seeds and redirects](bugs/input/comment-hides-the-header-of-seeds.md)
+- [A comment stopped a job's second input, and the advice did not help](bugs/input/comment-stops-a-jobs-side-input.md)
 - [A comparison of two columns dropped changes that lacked one](bugs/input/comparison-of-two-columns-drops-changes.md)
 - [What is not text was read as text if it was compressed](bugs/input/compressed-utf16-is-read-as-garbage.md)
 - [A condition on a new field of the links dropped the pages of older files](bugs/input/condition-on-links-drops-pages-of-older-files.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](bugs/input/crc-file-is-ignored-for-zstd.md)
 - [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
 - [Days of changes added up if their names did not end in the date](bugs/input/dated-changes-add-up.md)
+- [A day that was a table lacked its directory's column](bugs/input/day-that-is-a-table-lacks-its-directorys-column.md)
+- [Days of changes added up if one was a table](bugs/input/days-that-are-tables-add-up.md)
 - [Days that pandas partitions added up](bugs/input/days-that-pandas-partitions-add-up.md)
 - [Days under an unknown month applied backwards](bugs/input/days-under-an-unknown-month-apply-backwards.md)
 - [Days under other names added up](bugs/input/days-under-other-column-names-add-up.md)
@@ -515,8 +535,9 @@ This page is written by journal/make-index.
 - [A commit during the listing was called damage](bugs/input/delta-commit-during-listing-is-called-damage.md)
 - [A directory's name replaced a file's own column](bugs/input/directory-above-the-input-replaces-its-column.md)
 - [`link/../x` named another file than it does to the system](bugs/input/dot-dot-after-symlink-names-another-directory.md)
+- [An edit between two loads of one file mixed its versions](bugs/input/edit-between-two-loads-of-one-file.md)
 - [An edit that kept size and time mixed two versions of a file](bugs/input/edit-that-keeps-size-and-time.md)
-- [In TSV, the empty field `""` of DuckDB, polars and Spark becomes a page](bugs/input/empty-string-of-tsv-becomes-a-page.md)
+- [In TSV, the empty field `""` of DuckDB, polars and Spark became a page](bugs/input/empty-string-of-tsv-becomes-a-page.md)
 - [Marks around text became part of an id](bugs/input/end-of-file-mark-joins-the-last-id.md)
 - [Escapes beyond ASCII stayed in the value of a directory](bugs/input/escaped-partition-value-beyond-ascii-is-misread.md)
 - [A file with a glob's own name hid all that the glob matched](bugs/input/file-named-like-the-glob-hides-matches.md)
@@ -541,6 +562,7 @@ This page is written by journal/make-index.
 - [An index named `urls` was taken for values](bugs/input/index-named-urls-is-taken-for-values.md)
 - [`--internal-weight` refused a negative column that it does not use](bugs/input/internal-weight-refuses-an-unused-column.md)
 - [IS NOT NULL no longer dropped null links](bugs/input/is-not-null-no-longer-drops-null-links.md)
+- [Parquet files that were joined were read in part](bugs/input/joined-parquet-files-are-read-in-part.md)
 - [A field of the links that first showed after line 100 failed `--where`](bugs/input/json-field-of-links-after-line-100-is-a-bad-record.md)
 - [A field of the links that first showed after line 100 failed `--columns` and `--skip-if`](bugs/input/json-link-member-after-line-100-is-bad.md)
 - [`URL` replaced `url` in a line of JSON](bugs/input/json-member-in-other-case-replaces-the-column.md)
@@ -556,6 +578,8 @@ This page is written by journal/make-index.
 - [A lone column named invalid was taken for ids](bugs/input/lone-column-named-weight-or-invalid-is-taken-for-ids.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](bugs/input/long-file-name-fails-on-crc.md)
 - [A mistyped glob over many empty directories timed out](bugs/input/mistyped-glob-over-empty-directories-times-out.md)
+- [Quotes were misread in files named like parts](bugs/input/name-of-a-part-misleads-about-quotes.md)
+- [NaN in CSV was the latest record](bugs/input/nan-of-csv-is-the-latest.md)
 - [A night without changes was refused for a table](bugs/input/night-without-changes-is-refused-for-a-table.md)
 - [The nightly example failed on one `mailto:` link](bugs/input/nightly-example-fails-on-mailto.md)
 - [With changes and `--normalize`, a removed page stayed](bugs/input/normalize-keeps-a-removed-page-of-a-raw-graph.md)
@@ -563,11 +587,12 @@ This page is written by journal/make-index.
 - [A .npy file of no bytes was skipped](bugs/input/npy-cut-to-no-bytes-is-skipped.md)
 - [Null was true in formulas](bugs/input/null-is-true-in-formulas.md)
 - [A number was compared with a date as text](bugs/input/number-is-compared-with-a-date-as-text.md)
-- [Without `--header`, `kmeans` reads the header `1,2,3` as a vector](bugs/input/numbered-header-from-1-is-a-vector.md)
+- [Without `--header`, `kmeans` read the header `1,2,3` as a vector](bugs/input/numbered-header-from-1-is-a-vector.md)
 - [The numbered parts of a day replaced each other](bugs/input/numbered-parts-of-a-day-replace-each-other.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
 - [One odd id stopped a removal](bugs/input/one-odd-id-stops-a-removal.md)
 - [An ORC page without links failed the job](bugs/input/orc-page-without-links-fails-the-job.md)
+- [A time before 1970 in Arrow's ORC failed the job](bugs/input/orc-time-before-1970-fails-the-job.md)
 - [Spark's times in ORC were off by its JVM's zone](bugs/input/orc-times-of-spark-are-off-by-its-zone.md)
 - [Another column of dates split a day of changes](bugs/input/other-date-column-splits-a-day-of-changes.md)
 - [An outage of the job's store failed a restore that had copied everything](bugs/input/outage-of-input-store-fails-restore.md)
@@ -581,16 +606,18 @@ This page is written by journal/make-index.
 - [Parquet with bare LZ4 blocks was called damaged](bugs/input/parquet-plain-lz4-is-called-damaged.md)
 - [A partition named true failed a condition](bugs/input/partition-named-true-fails-a-condition.md)
 - [The parts of one day of changes replaced each other](bugs/input/parts-of-one-day-replace-each-other.md)
+- [Positions chose other members in each part of JSON](bugs/input/positions-differ-between-parts-of-json.md)
 - [After an emoji, `**` was a product](bugs/input/power-after-an-emoji-is-a-product.md)
 - [Quoted fields of TSV lost links](bugs/input/quoted-fields-of-tsv-lose-links.md)
 - [Quoted ids in lists missed their pages](bugs/input/quoted-ids-in-lists-miss-their-pages.md)
 - [Quotes stayed in the ids of rows, and of Spark's TSV](bugs/input/quotes-stay-in-rows-and-in-tsv-of-spark.md)
 - [Lines with more fields than the header were read in the wrong columns](bugs/input/record-wider-than-header-shifts-columns.md)
+- [A file whose records all start with # was read as empty](bugs/input/records-that-all-start-with-a-hash-vanish.md)
 - [Records whose ids start with # vanished](bugs/input/records-with-hash-ids-vanish-without-a-note.md)
 - [A recovery needed a file of metadata that later commits delete](bugs/input/recovery-needs-iceberg-metadata-that-commits-delete.md)
 - [Redirects under `new_url,old_url` were applied backwards](bugs/input/redirects-from-new-to-old.md)
 - [The header of the redirects was read as a redirect](bugs/input/redirects-header-is-read-as-data.md)
-- [`--redirects` under a header such as `New Address,Old Address` lead backwards](bugs/input/redirects-under-capitalized-names-lead-backwards.md)
+- [`--redirects` under a header such as `New Address,Old Address` led backwards](bugs/input/redirects-under-capitalized-names-lead-backwards.md)
 - [Redirects under `new_address,old_address` led backwards](bugs/input/redirects-under-longer-names-lead-backwards.md)
 - [Relative links of WAT missed their pages](bugs/input/relative-links-of-wat-miss-their-pages.md)
 - [Relative links with spaces missed their pages](bugs/input/relative-links-with-spaces-miss-their-pages.md)
@@ -598,6 +625,7 @@ This page is written by journal/make-index.
 - [Lists and changes missed the pages of a normalized graph](bugs/input/removed-is-not-normalized-on-a-kept-graph.md)
 - [A renamed member in changes wiped links](bugs/input/renamed-member-in-changes-wipes-links.md)
 - [A renamed single target wiped links](bugs/input/renamed-single-target-wipes-links.md)
+- [A file with its columns in another order had its links reversed](bugs/input/reordered-header-reverses-links.md)
 - [A long list of repeated absent seeds took quadratic time](bugs/input/repeated-absent-seeds-take-quadratic-time.md)
 - [A Slurm job that was requeued failed as bad input](bugs/input/requeued-slurm-job-fails-as-bad-input.md)
 - [Named row numbers of pandas displaced the columns](bugs/input/row-numbers-of-pandas-displace-the-columns.md)
@@ -628,17 +656,20 @@ This page is written by journal/make-index.
 - [A week number made last year win](bugs/input/week-number-makes-last-year-win.md)
 - [Weights that --columns left out got no note](bugs/input/weighted-run-ignores-weight-column-silently.md)
 - [Two numbers of JSON or CSV were compared as text](bugs/input/where-compares-json-numbers-as-text.md)
+- [`--where` ordered times that it could not read by their characters](bugs/input/where-compares-unclear-times-as-text.md)
 - [A 32-bit 0.7 failed `>= 0.7`](bugs/input/where-misses-equal-float32.md)
 - [A condition on links dropped the pages of a file without links](bugs/input/where-on-links-drops-json-pages.md)
 - [A condition skipped files of removed pages and redirects](bugs/input/where-skips-files-of-removed-and-redirects.md)
 - [A condition on links was tried on each page's first link alone](bugs/input/where-tests-only-first-json-link.md)
 - [Each branch of a `CASE` doubled the time to check it](bugs/input/where-with-long-case-never-ends.md)
 - [A whole float of JSON was another page](bugs/input/whole-float-of-json-is-another-page.md)
+- [A widened column kept its old type in old files](bugs/input/widened-float-is-compared-as-a-float.md)
 - [A zeroed compressed file was taken for empty, or for one bad record](bugs/input/zeroed-compressed-file-is-skipped.md)
 
 ## Bugs: [Whether a job goes on](bugs/job-fate/README.md)
 
 - [A batch job failed when its checkpoint could not be read from its store](bugs/job-fate/batch-job-fails-without-its-checkpoint-store.md)
+- [A case waited for an event that its own kill had taken](bugs/job-fate/case-waits-for-an-event-that-the-kill-took.md)
 - [With every disk full, a job that could not load kept starting its wait again](bugs/job-fate/chance-prolongs-the-wait-for-full-disks.md)
 - [A serving job on two workers never failed of its own bug](bugs/job-fate/crashing-service-on-two-workers-never-fails.md)
 - [With one of three workers cut off, nothing was saved for 35 s](bugs/job-fate/cut-off-worker-stops-saving-for-35-seconds.md)
@@ -664,6 +695,7 @@ This page is written by journal/make-index.
 - [A short network outage suspended most workers](bugs/job-fate/short-network-outage-suspends-most-workers.md)
 - [A very slow worker delays each of a series of short jobs](bugs/job-fate/slow-worker-delays-each-short-job.md)
 - [A slow worker with more threads than the others was never left out](bugs/job-fate/slow-worker-with-more-threads-is-never-left-out.md)
+- [A starved worker held up a move, and was never judged](bugs/job-fate/starved-worker-holds-up-a-move.md)
 - [An outage of the checkpoints' store doubled every count](bugs/job-fate/store-outage-doubles-word-counts.md)
 - [The test of the back-off failed with one seed in five](bugs/job-fate/test-of-back-off-depends-on-its-seed.md)
 - [Workers that kept restarting or pausing starved a job](bugs/job-fate/two-flapping-workers-starve-job.md)
@@ -724,6 +756,7 @@ This page is written by journal/make-index.
 - [Neighbours of an empty graph failed the job](bugs/model/neighbours-of-empty-built-graph-fail-job.md)
 - [`--start` took a tiny rank for a missing one](bugs/model/pagerank-start-revives-untrusted-pages.md)
 - [Updates were refused, and yet were in the output](bugs/model/refused-update-counts-when-serving-job-ends.md)
+- [`restore --jar` accepted codecs that it could not compare](bugs/model/restore-jar-with-other-codec-swaps-values.md)
 - [Every update waited for all shared values to be saved again](bugs/model/shared-values-are-saved-for-every-update.md)
 - [Codecs merged different keys](bugs/model/string-codec-merges-different-keys.md)
 - [An aggregate failed on `Map.of`](bugs/model/sum-by-key-aggregate-fails-on-map-of.md)
@@ -732,6 +765,7 @@ This page is written by journal/make-index.
 ## Bugs: [Missing mounts](bugs/mounts/README.md)
 
 - [A backup landed under a bare mount point](bugs/mounts/backup-lands-under-a-bare-mount-point.md)
+- [A backup landed under the bare mount point of the command's machine](bugs/mounts/backup-lands-under-the-commands-bare-mount-point.md)
 - [A backup of a cancelled job waited for a mount](bugs/mounts/backup-of-cancelled-job-waits-for-a-mount.md)
 - [On one machine, a brief loss of the mount can cost a batch job its checkpoint](bugs/mounts/brief-loss-of-mount-costs-batch-checkpoint.md)
 - [A restore failed while the workers lacked the backup's mount](bugs/mounts/brief-loss-of-mount-fails-restore.md)
@@ -761,6 +795,7 @@ This page is written by journal/make-index.
 - [A leader that lacked a mount within an input left those files out](bugs/mounts/mount-within-input-is-left-out.md)
 - [A pause of the other workers let a restore pass under a mount point](bugs/mounts/paused-workers-let-restore-pass-under-mount-point.md)
 - [A restore succeeded with its only copy under an empty mount point](bugs/mounts/restore-leaves-only-copy-under-mount-point.md)
+- [A restore whose leader lacked a mount waited 150 s, whatever its timeout](bugs/mounts/restore-outlasts-its-timeout-without-a-mount.md)
 - [A restore from a machine without the mount of `--checkpoints` fails late](bugs/mounts/restore-without-checkpoints-mount-fails-late.md)
 - [`resume` took a directory under a mount point for the shared one](bugs/mounts/resume-takes-leftover-for-shared-directory.md)
 - [`run` gave up while the leader waited for a mount, and the job ran all the same](bugs/mounts/run-gives-up-while-leader-waits-for-mount.md)
@@ -785,6 +820,7 @@ This page is written by journal/make-index.
 - [A restored jar with another partitioner hid saved keys](bugs/old-builds/restore-jar-with-other-partitioner-hides-keys.md)
 - [A serving job over many files failed as it digested them](bugs/old-builds/serving-job-on-many-files-fails-to-digest.md)
 - [A serving job on vectors ignored an added file](bugs/old-builds/serving-job-on-vectors-misses-added-file.md)
+- [A test asked the frontier of an interrupted run](bugs/old-builds/test-asks-the-frontier-of-an-interrupted-run.md)
 - [A new time on one of very many input files stranded a serving job](bugs/old-builds/touched-file-among-many-strands-serving-job.md)
 - [A new time on an input file stranded a serving job's updates](bugs/old-builds/touched-input-strands-serving-job.md)
 - [After an upgrade, a forgotten job's commit is left half done](bugs/old-builds/upgrade-drops-forgotten-commit.md)
@@ -820,9 +856,10 @@ This page is written by journal/make-index.
 - [A kept part no longer matched the kernel's other output](bugs/output/kept-part-misaligns-two-outputs.md)
 - [A commit replaced a user's file that had appeared meanwhile](bugs/output/later-file-is-replaced-by-a-commit.md)
 - [A file name that was too long was waited for as an outage](bugs/output/long-output-name-is-waited-for.md)
-- [A failed commit over an output of Spark or 0.2.0 cannot be resumed once its directory has been copied](bugs/output/moved-directory-stops-a-commit-over-sparks-output.md)
+- [A failed commit over Spark's output could not be resumed in a copied directory](bugs/output/moved-directory-stops-a-commit-over-sparks-output.md)
 - [The next job deleted a failed commit](bugs/output/next-job-deletes-a-failed-commit.md)
 - [A user's directory named `_staging-20270105` was deleted](bugs/output/output-deletes-users-staging-directory.md)
+- [`--overwrite` deleted files of the table that the job had read](bugs/output/overwrite-deletes-files-of-the-input-table.md)
 - [`--overwrite` replaced an input that was named through another connector](bugs/output/overwrite-replaces-input-through-viewfs-fallback.md)
 - [`--overwrite` replaced files that the job had read](bugs/output/overwrite-replaces-subdirectory-of-input.md)
 - [`./tessera package DIR` deleted what any `lib/files.txt` listed](bugs/output/package-deletes-listed-files.md)
@@ -846,6 +883,7 @@ This page is written by journal/make-index.
 - [A column that is saved in one store is lost with the workers if its graph's other store has gone](bugs/stores/column-in-a-new-store-is-lost-with-the-old-one.md)
 - [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
 - [A damaged copy in the store stayed "current"](bugs/stores/damaged-copy-in-the-store-stays-current.md)
+- [A default store that was written as a file: URI skipped every check of mounts](bugs/stores/default-store-as-a-file-uri-skips-mount-checks.md)
 - [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)
 - [An emptied store stopped an upgraded job](bugs/stores/emptied-store-stops-an-upgraded-job.md)
 - [An erased store stayed "current"](bugs/stores/erased-store-stays-current.md)
@@ -859,6 +897,7 @@ This page is written by journal/make-index.
 - [A killed backup filled its deleted directory again](bugs/stores/killed-backup-refills-the-deleted-directory.md)
 - [A late delete could remove a later output on some S3 stores](bugs/stores/late-delete-on-a-store-without-conditions.md)
 - [A short outage used up a job's attempts](bugs/stores/late-hdfs-after-power-loss-fails-job.md)
+- [A jar that was lost from `--checkpoints` was never saved again](bugs/stores/lost-jar-in-checkpoints-is-never-saved-again.md)
 - [A move waited 30 s for a store that it did not need](bugs/stores/move-waits-for-a-silent-store.md)
 - [One worker without the store stopped all updates](bugs/stores/one-worker-without-the-store-stops-all-updates.md)
 - [A paused backup replaced a later one](bugs/stores/paused-backup-replaces-a-later-backup.md)
@@ -884,10 +923,12 @@ This page is written by journal/make-index.
 - [A serving job failed although its store had everything](bugs/stores/serving-job-fails-though-its-store-is-current.md)
 - [A silent store held up a backup to another place](bugs/stores/silent-store-holds-up-a-backup-to-another-place.md)
 - [The store dropped a column before it had the next](bugs/stores/store-drops-a-column-before-it-has-the-next.md)
+- [The store's copy lay under the leader's bare mount point](bugs/stores/store-is-a-bare-mount-point-of-the-leader.md)
 - [A column in the store was lost with its graph, which was not](bugs/stores/stored-column-is-lost-with-its-unstored-graph.md)
 - [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
 - [An upgrade can bind a job's store to a bare mount point](bugs/stores/upgrade-binds-the-store-to-a-bare-mount-point.md)
+- [The upgrade gave no store to a job that began under 0.1.0, nor to a batch job](bugs/stores/upgrade-gives-no-store-to-a-job-of-0.1.0.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](bugs/stores/verify-exits-with-1-for-mistyped-bucket.md)
 - [One failed request to WebHDFS cost a recovery](bugs/stores/webhdfs-check-bypasses-failover.md)
 - [`webhdfs://` failed for want of a class](bugs/stores/webhdfs-lacks-a-class.md)
