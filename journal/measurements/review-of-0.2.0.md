@@ -3,7 +3,7 @@
 Date: 2027-01-09. Status: standing.
 
 An independent review listed every bug, lead, caveat and weakened test in the records of 356f5e24. The numbers are the review's.
-74 are fixed, many only in part, 26 are open, 12 did not show, and 22 were judged to be no bug. There was no time for 2.
+75 are fixed, many only in part, 26 are open, 13 did not show, and 22 were judged to be no bug. There was no time for parts of 45, 59, 96 and 132, and nothing of 117 could be run.
 "By reading" means that nothing was run.
 
 | | Entry | Verdict |
