@@ -2,7 +2,6 @@ package tessera.core.coordinator;
 
 import java.util.Optional;
 import tessera.core.store.Store;
-import tessera.core.store.StoreCopy;
 import tessera.core.store.Transfer;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -52,11 +51,6 @@ abstract class BackupOperation {
   }
 
   Optional<Request.BackUp> again() {
-    return Optional.empty();
-  }
-
-  /** The copy in a store that must be made before the client hears of success. */
-  Optional<StoreCopy> awaitedCopy() {
     return Optional.empty();
   }
 

@@ -101,7 +101,6 @@ final class BackupRequests {
                             directories,
                             catalog,
                             health,
-                            jobs,
                             submissions)));
       } catch (WireException e) {
         client.accept(Reply.badInput("the backup's manifest is malformed: " + e.getMessage()));
@@ -126,11 +125,7 @@ final class BackupRequests {
     if (request instanceof Request.PollTransfer && transfer.isCopying()) {
       transfer.advance();
     }
-    client.accept(
-        transfer
-            .outcome
-            .filter(_ -> transfer.awaitedCopy().isEmpty())
-            .orElseGet(transfer::progress));
+    client.accept(transfer.outcome.orElseGet(transfer::progress));
   }
 
   private Reply read(Request.ReadBackup request) {

@@ -5,12 +5,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import tessera.api.BadInputException;
 import tessera.core.backup.BackupContents;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.checkpoint.SavedHistory;
-import tessera.core.coordinator.job.JobRun;
-import tessera.core.coordinator.job.Jobs;
+import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.program.History;
 import tessera.core.health.HealthLedger;
@@ -41,7 +41,7 @@ import tessera.protocol.Wire;
  * The leader's side of one restore. Runs on the event loop.
  *
  * <pre>
- * copying into a staged dataset --all copies durable--> recording --> done
+ * copying into a staged dataset --all copies durable, and the store's--> recording --> done
  *        `--the name is taken, or the backup is damaged--> refused
  * </pre>
  */
@@ -54,7 +54,6 @@ final class Restore extends BackupOperation {
   private final StoreDirectories directories;
   private final Catalog catalog;
   private final HealthLedger health;
-  private final Jobs jobs;
   private final Submissions submissions;
 
   private final Request.Restore request;
@@ -74,7 +73,7 @@ final class Restore extends BackupOperation {
   private long nextAdmissionTick;
   private final Optional<PathCheck> pathCheck;
 
-  /** Present once the store of a table or a graph has been made ready. */
+  /** Present once the store has been made ready. */
   private Optional<Volumes> storeVolumes = Optional.empty();
 
   Restore(
@@ -86,7 +85,6 @@ final class Restore extends BackupOperation {
       StoreDirectories directories,
       Catalog catalog,
       HealthLedger health,
-      Jobs jobs,
       Submissions submissions) {
     super(store);
     this.term = term;
@@ -94,7 +92,6 @@ final class Restore extends BackupOperation {
     this.directories = directories;
     this.catalog = catalog;
     this.health = health;
-    this.jobs = jobs;
     this.submissions = submissions;
     this.request = request;
     BackupContents whole = Wire.decode(BackupContents.class, encoded);
@@ -144,8 +141,7 @@ final class Restore extends BackupOperation {
         && pathCheck.stream().allMatch(PathCheck::isFoundByAll)
         && clock.now() >= nextAdmissionTick) {
       switch (backup.subject()) {
-        case BackupContents.Job job ->
-            copies.result(term.nextStamp()).ifPresent(saved -> recordJob(job, saved));
+        case BackupContents.Job job -> stored().ifPresent(saved -> recordJob(job, saved));
         case BackupContents.Table table ->
             recordOnceStored(
                 (saved, changes) ->
@@ -165,43 +161,49 @@ final class Restore extends BackupOperation {
     }
   }
 
-  /** Returns whether the table or graph may be recorded: its store has it, or it has none. */
-  private boolean copyToStore(Manifest saved) {
-    if (request.store().isEmpty()) {
-      return true;
+  /** What may be recorded, once the workers have it, and its store too if it has one. */
+  private Optional<Manifest> stored() {
+    Optional<Manifest> saved = copies.result(dataset.id());
+    if (backup.subject() instanceof BackupContents.Job job) {
+      Optional<String> directory =
+          StoreLayout.checkpointOf(job.spec()).filter(_ -> backup.data().isPresent());
+      return saved.filter(
+          it -> directory.isEmpty() || copyToStore(it, directory.get(), job.spec().volumes()));
     }
     String directory = new StoreLayout(request.store(), origin()).kept(dataset.id());
+    return saved.filter(
+        it -> request.store().isEmpty() || copyToStore(it, directory, request.volumes()));
+  }
+
+  /** Returns whether the store has it. {@code seen} is what the client saw on the way there. */
+  private boolean copyToStore(Manifest saved, String directory, Volumes seen) {
     if (storeVolumes.isPresent()) {
       return dataset.copyTo(directory, storeVolumes.get(), saved).covers(saved.id());
+    }
+    if (store.hasCopyIn(directory)) {
+      outage = "waiting for the store: an interrupted attempt is being removed from " + directory;
+      return false;
     }
     nextAdmissionTick = Long.MAX_VALUE;
     outage = "waiting for the store";
     directories.makeParentOf(
         directory,
-        request.volumes(),
+        seen,
         made -> {
           storeVolumes = Optional.of(made);
           outage = "";
           nextAdmissionTick = 0;
         },
         problem -> {
+          if (isCopying() && problem instanceof BadInputException) {
+            finish(new Reply.Refused(Failure.of(problem)));
+          } else if (isCopying() && Admission.isWrongLocation(problem)) {
+            finish(Reply.badInput("cannot use the store: " + problem));
+          }
           outage = "waiting for the store: " + problem;
           nextAdmissionTick = clock.now() + OUTAGE_TICKS;
         });
     return false;
-  }
-
-  /** A job is recorded first, perhaps by an earlier leader. */
-  @Override
-  Optional<StoreCopy> awaitedCopy() {
-    Optional<Dataset> restored =
-        outcome.isEmpty()
-            ? Optional.of(dataset)
-            : jobs.named(request.name())
-                .filter(job -> job.metadata().spec().submission() == request.id())
-                .map(JobRun::dataset)
-                .filter(its -> its.recorded().isPresent());
-    return restored.flatMap(Dataset::storeCopy).filter(copy -> !copy.covers(0));
   }
 
   private Optional<PathCheck> pathCheckFor(JobSpec spec) {
@@ -266,7 +268,7 @@ final class Restore extends BackupOperation {
   @Override
   String problem() {
     return lackOfWorkers()
-        .or(() -> awaitedCopy().filter(StoreCopy::isStalled).map(StoreCopy::describeWait))
+        .or(() -> dataset.storeCopy().filter(StoreCopy::isStalled).map(StoreCopy::describeWait))
         .or(() -> pathCheck.flatMap(PathCheck::problem))
         .orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
   }
@@ -282,6 +284,7 @@ final class Restore extends BackupOperation {
           if (backup.data().isPresent()) {
             metadata.owners.set(owners, changes);
             byte[] paged = SavedHistory.restore(metadata, saved, changes);
+            dataset.setStagedHistory(paged);
             metadata.checkpoint.set(checkpoint.withHistory(paged), changes);
             restoreInputs(job, metadata, changes);
           }
@@ -324,7 +327,7 @@ final class Restore extends BackupOperation {
   }
 
   private void recordOnceStored(BiConsumer<Manifest, Term.Changes> toCatalog) {
-    Optional<Manifest> saved = copies.result(dataset.id()).filter(this::copyToStore);
+    Optional<Manifest> saved = stored();
     if (saved.isEmpty()) {
       return;
     }

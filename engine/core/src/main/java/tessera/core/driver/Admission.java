@@ -284,7 +284,7 @@ public record Admission(Environment environment) {
   }
 
   /** Whether the store has answered that a location cannot be used, and has not merely failed. */
-  static boolean isWrongLocation(Exception thrown) {
+  public static boolean isWrongLocation(Exception thrown) {
     return thrown instanceof FileAlreadyExistsException
         || Fault.of(thrown) instanceof Fault.Refused;
   }

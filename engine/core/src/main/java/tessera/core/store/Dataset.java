@@ -184,6 +184,19 @@ public final class Dataset {
     return storeCopies.getFirst();
   }
 
+  /**
+   * Gives the staged manifest and its copy in a store the history that the job is about to be
+   * recorded with, since the job may go back to that copy.
+   */
+  public void setStagedHistory(byte[] history) {
+    staged = staged.map(manifest -> manifest.withHistory(history));
+    storeCopies.forEach(copy -> copy.setHistory(history));
+  }
+
+  boolean hasOwner() {
+    return owner.isPresent();
+  }
+
   /** What a copy in a store is to follow, if anything. */
   Optional<Manifest> toCopy() {
     return owner.isEmpty() && !dropped ? staged : ownerForRepair().flatMap(_ -> recorded);

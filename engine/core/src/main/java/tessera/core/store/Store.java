@@ -20,6 +20,7 @@ import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
+import tessera.protocol.Locations;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Message.ReplicaReport;
@@ -162,6 +163,13 @@ public final class Store {
           dataset.storeCopies.add(new StoreCopy(this, dataset, key, each));
           dataset.storeCopies.getLast().learnVolumes();
         });
+  }
+
+  /** Whether a dataset's copy has this directory in a store, or is still being removed from it. */
+  public boolean hasCopyIn(String directory) {
+    return datasets.values().stream()
+        .flatMap(dataset -> dataset.storeCopies.stream())
+        .anyMatch(copy -> !copy.isRemoved() && copy.directory().equals(Locations.plain(directory)));
   }
 
   /** How safe each job's checkpoint and each table's latest version is. */

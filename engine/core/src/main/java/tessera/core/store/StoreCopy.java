@@ -358,6 +358,11 @@ public final class StoreCopy {
     }
   }
 
+  void setHistory(byte[] history) {
+    endPass();
+    record(lastCopy().map(copy -> copy.withHistory(history)), copiedAtNanos());
+  }
+
   boolean isRemoved() {
     return removed;
   }
@@ -559,8 +564,10 @@ public final class StoreCopy {
       return;
     }
     removing = true;
+    // Nothing else removes the directory of a job whose restore was never recorded.
+    String parent = StoreLayout.parentOf(directory());
     store.removeShared(
-        directory(),
+        !dataset.hasOwner() && StoreLayout.isJobDirectory(parent) ? parent : directory(),
         gone -> {
           removing = gone;
           removalTick = store.clock.now() + Store.GRACE_TICKS;

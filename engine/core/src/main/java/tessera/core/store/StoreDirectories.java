@@ -77,13 +77,18 @@ public final class StoreDirectories {
    * @param made takes what this machine then sees there
    */
   public void makeParentOf(
-      String directory, Volumes seen, Consumer<Volumes> made, Consumer<String> failed) {
-    makeInStore(StoreLayout.parentOf(directory), seen, made, failed);
+      String directory, Volumes seen, Consumer<Volumes> made, Consumer<Exception> failed) {
+    make(StoreLayout.parentOf(directory), seen, made, failed);
   }
 
   /** The same for any directory that lies directly in a store. */
   void makeInStore(
       String directory, Volumes seen, Consumer<Volumes> made, Consumer<String> failed) {
+    make(directory, seen, made, thrown -> failed.accept(thrown.toString()));
+  }
+
+  private void make(
+      String directory, Volumes seen, Consumer<Volumes> made, Consumer<Exception> failed) {
     scope.start(
         "make-store",
         () -> {
@@ -93,7 +98,7 @@ public final class StoreDirectories {
             scope.post(
                 made, Volumes.above(List.of(StoreLayout.parentOf(directory)), files.mounts()));
           } catch (IOException | RuntimeException e) {
-            scope.post(failed, e.toString());
+            scope.post(failed, e);
           }
         });
   }
