@@ -767,6 +767,7 @@ This page is written by journal/make-index.
 - [A backup landed under a bare mount point](bugs/mounts/backup-lands-under-a-bare-mount-point.md)
 - [A backup landed under the bare mount point of the command's machine](bugs/mounts/backup-lands-under-the-commands-bare-mount-point.md)
 - [A backup of a cancelled job waited for a mount](bugs/mounts/backup-of-cancelled-job-waits-for-a-mount.md)
+- [A backup outlasted its timeout beside a dead mount](bugs/mounts/backup-outlasts-its-timeout-beside-a-dead-mount.md)
 - [On one machine, a brief loss of the mount can cost a batch job its checkpoint](bugs/mounts/brief-loss-of-mount-costs-batch-checkpoint.md)
 - [A restore failed while the workers lacked the backup's mount](bugs/mounts/brief-loss-of-mount-fails-restore.md)
 - [`cancel` accepts a failed commit while no machine has its mount](bugs/mounts/cancel-gives-up-a-commit-that-nobody-has-mounted.md)
@@ -929,7 +930,9 @@ This page is written by journal/make-index.
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
 - [An upgrade can bind a job's store to a bare mount point](bugs/stores/upgrade-binds-the-store-to-a-bare-mount-point.md)
 - [The upgrade gave no store to a job that began under 0.1.0, nor to a batch job](bugs/stores/upgrade-gives-no-store-to-a-job-of-0.1.0.md)
+- [After an upgrade, one dead worker of three stopped a job's updates](bugs/stores/upgrade-with-a-dead-worker-stops-updates.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](bugs/stores/verify-exits-with-1-for-mistyped-bucket.md)
 - [One failed request to WebHDFS cost a recovery](bugs/stores/webhdfs-check-bypasses-failover.md)
 - [`webhdfs://` failed for want of a class](bugs/stores/webhdfs-lacks-a-class.md)
 - [Through WebHDFS, a file that was never closed was read in part](bugs/stores/webhdfs-unclosed-file-is-read-in-part.md)
+- [Workers that were lost during a restore left a dead job](bugs/stores/workers-lost-in-a-restore-leave-a-dead-job.md)

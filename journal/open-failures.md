@@ -6,7 +6,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 ## Other leads
 
-- By reading: a worker that wakes from a pause may exit with 0 on a verdict that is older than 3 s. That loses no more than an exit before the pause would have. A writer may put a spare copy on a worker outside its job whose drain has just returned; its own copy remains.
+- By reading: a worker that wakes from a pause may exit with 0 on a verdict that is older than 3 s. That loses no more than an exit before the pause would have. A writer may put a spare copy on a worker outside its job whose drain has just returned; its own copy remains. A checkpoint that builds on the files of a refused one does not check those against [excused workers](bugs/copies/restore-is-confirmed-onto-workers-that-have-left.md).
 - **Seen:** a `recovery` event that a leader showed in its last second [can go with it](bugs/job-fate/case-waits-for-an-event-that-the-kill-took.md). The next one then reports the same lost time, so a client that followed both and adds them up counts it twice.
 - **Seen** in the simulator: if one worker is starved a hundredfold just as another gets notice, the move [misses a grace of 25 s](bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains), and ends as an ordinary recovery.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.

@@ -253,7 +253,7 @@ final class Backup extends BackupOperation {
   @Override
   String problem() {
     return copies.problem().isEmpty()
-        ? pathCheck.flatMap(PathCheck::problem).orElse("")
+        ? pathCheck.filter(check -> !check.isFoundByEnough()).flatMap(PathCheck::delay).orElse("")
         : copies.problem();
   }
 

@@ -269,7 +269,7 @@ final class Restore extends BackupOperation {
   String problem() {
     return lackOfWorkers()
         .or(() -> dataset.storeCopy().filter(StoreCopy::isStalled).map(StoreCopy::describeWait))
-        .or(() -> pathCheck.flatMap(PathCheck::problem))
+        .or(() -> pathCheck.flatMap(PathCheck::delay))
         .orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
   }
 

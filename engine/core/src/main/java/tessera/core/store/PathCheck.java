@@ -124,7 +124,20 @@ public final class PathCheck {
         && store.staying().stream().allMatch(worker -> missing.contains(worker.name()));
   }
 
-  /** What holds it up, for the command to show. */
+  /** What holds it up, for the command to show. Its timeout runs only while there is a reason. */
+  public Optional<String> delay() {
+    return problem()
+        .or(
+            () ->
+                Optional.of(tooFewHaveLooked(look.location()))
+                    .filter(_ -> isLate() && !isFoundByAll()));
+  }
+
+  static String tooFewHaveLooked(String location) {
+    return "too few workers have looked at " + location + "; the leader's log says why";
+  }
+
+  /** Names a worker that does not find the directory. */
   public Optional<String> problem() {
     return missing.stream()
         .findFirst()

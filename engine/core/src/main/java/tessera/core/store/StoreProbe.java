@@ -26,8 +26,11 @@ final class StoreProbe {
 
   private record Attempt(String probe, Volumes volumes, PathCheck check, long begunTick) {}
 
-  /** {@code allWereBack} says whether the workers that this leader inherited took part. */
-  private record Proof(Volumes volumes, long begunTick, Set<String> workers, boolean allWereBack) {}
+  /**
+   * {@code enoughWereBack} says whether enough of the workers that this leader inherited took part.
+   */
+  private record Proof(
+      Volumes volumes, long begunTick, Set<String> workers, boolean enoughWereBack) {}
 
   private final Store store;
   private final StoreDirectories directories;
@@ -62,7 +65,9 @@ final class StoreProbe {
                     || (it.volumes.equals(recorded) && it.workers.containsAll(workers())));
     if (usable.filter(it -> PathCheck.lacksMount(it.volumes, recorded, location)).isPresent()) {
       problem = "the leader lacks the file system of " + location + "; mount it there";
-    } else if (usable.filter(it -> !it.allWereBack && recorded.equals(Volumes.NONE)).isPresent()) {
+    } else if (usable
+        .filter(it -> !it.enoughWereBack && recorded.equals(Volumes.NONE))
+        .isPresent()) {
       // After an upgrade, the workers beside the leader may well be the first to return.
       problem =
           "too few workers are back to show that %s is the same on all; start them, or restart the leader if they are gone for good"
@@ -93,7 +98,7 @@ final class StoreProbe {
           if (PathCheck.isNeededFor(location, volumes)) {
             checking = Optional.of(attempt);
           } else {
-            pass(attempt, /* allWereBack= */ true);
+            pass(attempt, /* enoughWereBack= */ true);
           }
         },
         this::fail);
@@ -109,22 +114,21 @@ final class StoreProbe {
     boolean late = check.isLate();
     int present = store.staying().size();
     if (present >= store.copyCount.needed() && check.isFoundByEnough()) {
-      pass(
-          attempt,
-          store.membership.absent().isEmpty() && present >= store.membership.inheritedCopies());
+      boolean mostAreBack = 2 * present > store.membership.inheritedCopies();
+      pass(attempt, store.membership.absent().isEmpty() && mostAreBack);
     } else if (late && check.problem().isPresent()) {
       checking = Optional.empty();
       proof = Optional.empty();
       directories.remove(attempt.probe, () -> fail(check.problem().orElse(problem)));
     } else if (late) {
-      problem = "too few workers have looked at " + location + "; the leader's log says why";
+      problem = PathCheck.tooFewHaveLooked(location);
     }
   }
 
   /** The proof counts once the probe is gone, so that a job that ends at once leaves nothing. */
-  private void pass(Attempt attempt, boolean allWereBack) {
+  private void pass(Attempt attempt, boolean enoughWereBack) {
     checking = Optional.empty();
-    var passed = new Proof(attempt.volumes, attempt.begunTick, workers(), allWereBack);
+    var passed = new Proof(attempt.volumes, attempt.begunTick, workers(), enoughWereBack);
     directories.remove(
         attempt.probe,
         () -> {
