@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -421,6 +423,38 @@ class OutputDirectoryTest {
     Stopped commit = stopAndCopyDirectory(/* byTessera= */ false, /* begun= */ false);
     assertThatThrownBy(() -> commit.output.publish(commit.publication))
         .hasMessageContaining("was changed");
+  }
+
+  /** Each failed read may take long, and a named pipe, which has no length, never opens. */
+  @Test
+  void overwriteOpensNoEmptyOldFileAndNoneAfterOneThatFails() throws IOException {
+    Files.createFile(directory.resolve("part-00000"));
+    Files.writeString(directory.resolve("part-00001"), "s");
+    Files.writeString(directory.resolve("part-00002"), "s");
+    List<String> opened = new ArrayList<>();
+    InvocationHandler lostBlocks =
+        (_, method, arguments) -> {
+          if (method.getName().equals("open")
+              && arguments[0].toString().startsWith(location() + "/part-")) {
+            opened.add(arguments[0].toString());
+            throw new IOException("could not obtain block");
+          }
+          try {
+            return method.invoke(FILES, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    FileStore damaged =
+        (FileStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {FileStore.class}, lostBlocks);
+    var output = new OutputDirectory(damaged, location(), claim(true).claim());
+
+    output.publish(prepare(output, "part-00000"));
+
+    assertThat(opened).hasSize(1).doesNotContain(location() + "/part-00000");
+    assertThat(output.whyNotPublished()).isEmpty();
   }
 
   private Stopped stopAndCopyDirectory(boolean byTessera, boolean begun) throws IOException {

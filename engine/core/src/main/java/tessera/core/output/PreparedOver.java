@@ -66,10 +66,14 @@ record PreparedOver(OutputDirectory output, Publication publication) {
     Map<FileStore.Entry, String> checksums = new LinkedHashMap<>();
     for (FileStore.Entry file : old) {
       try {
-        Checksums.of(files(), file).ifPresent(sum -> checksums.put(file, Checksums.toHex(sum)));
+        // What has no length may be a named pipe, which would never open.
+        Optional<Integer> checksum =
+            file.bytes() == 0 ? Optional.of(0) : Checksums.of(files(), file);
+        checksum.ifPresent(sum -> checksums.put(file, Checksums.toHex(sum)));
       } catch (IOException | UncheckedIOException | BadInputException e) {
-        // A damaged or private file can still be replaced.
+        // It can still be replaced. So can the rest, and each of them might take as long to fail.
         LOG.debug("cannot read {}: {}", file.location(), e.toString());
+        break;
       }
     }
     // What was read may have been written since the listing, and is then somebody else's.
