@@ -408,7 +408,7 @@ public sealed interface Request {
    * @param backup the rest of it
    * @param overwrite whether it may replace a published table
    * @param formerJar the digest of the jar that saved the job, if another replaces it and the
-   *     backup does not say what it declared
+   *     backup does not say what it declared, or whether a codec was its own
    * @param checksNewJar whether another jar replaces the backup's, and nobody vouches for it
    * @param unchecked whether the user vouches for codecs that differ from the saved ones
    * @param store where a table or a graph is to be copied, or empty. A job has its own

@@ -20,6 +20,7 @@ import tessera.api.PublishedInput;
 import tessera.core.driver.RestoreCheck;
 import tessera.core.driver.program.History;
 import tessera.core.jar.PartialJar;
+import tessera.core.job.Schemas;
 import tessera.core.spi.FileStore;
 import tessera.core.store.DatasetDirectory;
 import tessera.internal.volume.Volume;
@@ -252,7 +253,9 @@ public record BackupClient(
     var changed =
         new BackupDirectory.Stored(
             stored.id(), new BackupContents(subject, stored.backup().data()));
-    Optional<JobSpec> former = Optional.of(old).filter(_ -> mustCompare && job.schemas().isEmpty());
+    Optional<JobSpec> former =
+        Optional.of(old)
+            .filter(_ -> mustCompare && job.schemas().map(Schemas::mayBeOpaque).orElse(true));
     Optional<byte[]> formerJar = former.map(each -> each.withJarDigest().jar());
     Runnable upload =
         () ->

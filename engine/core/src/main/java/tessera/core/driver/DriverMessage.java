@@ -116,7 +116,8 @@ public final class DriverMessage {
   /**
    * What a restored job had declared, as far as its backup says. All is empty if nothing was saved.
    *
-   * @param formerJar the digest of a jar that is being replaced, if the backup has no schemas
+   * @param formerJar the digest of a jar that is being replaced, if the backup has no schemas, or
+   *     only that jar can say whether a codec was its own
    * @param checksNewJar whether another jar replaces the backup's, and nobody vouches for it
    * @param unchecked whether the user vouches for codecs that differ
    * @param replacedOutput identifies the only output that it may overwrite

@@ -11,8 +11,8 @@ import tessera.core.step.Aborted;
 
 /**
  * Decides whether the code of a restored job can go on with what its backup has saved. If the
- * backup does not say what was declared, only its own jar can, so that jar's {@code declare} is
- * run.
+ * backup does not say what was declared, or whether a codec was the job's own, only its own jar
+ * can, so that jar's {@code declare} is run.
  */
 public final class RestoreCheck {
   private RestoreCheck() {}
@@ -26,13 +26,9 @@ public final class RestoreCheck {
       Declarations job, DriverMessage.Restoring backup, Supplier<Declarations> formerJar) {
     Outline outline = Outline.of(job);
     Schemas declared = Schemas.of(job);
-    Optional<Outline> savedOutline = backup.outline();
-    Optional<Schemas> saved = backup.schemas();
-    if (backup.formerJar().isPresent()) {
-      Declarations former = run(formerJar);
-      savedOutline = savedOutline.or(() -> Optional.of(Outline.of(former)));
-      saved = Optional.of(Schemas.of(former));
-    }
+    Optional<Declarations> former = backup.formerJar().map(_ -> run(formerJar));
+    Optional<Outline> savedOutline = backup.outline().or(() -> former.map(Outline::of));
+    Optional<Schemas> saved = backup.schemas().or(() -> former.map(Schemas::of));
     refuse(
         savedOutline.flatMap(outline::whyNotFitting),
         "Keep them in their order, add tables and aggregates only at the end, and add no shared value");
@@ -40,7 +36,9 @@ public final class RestoreCheck {
         saved.filter(_ -> !backup.unchecked()).flatMap(declared::whyNotReading),
         "Fields may move, but must keep their names and types. If the saved bytes mean the same in the new order, add --unchecked");
     Optional<String> opaque =
-        saved.filter(_ -> backup.checksNewJar()).flatMap(each -> each.firstOpaqueIn(job));
+        saved
+            .filter(_ -> backup.checksNewJar())
+            .flatMap(each -> each.firstOpaqueIn(job).or(() -> former.flatMap(each::firstOpaqueIn)));
     if (opaque.isPresent()) {
       throw byHand(opaque.get());
     }

@@ -65,6 +65,18 @@ public record Schemas(Map<String, Schema> byUse) {
     return ARGUMENT + kernel;
   }
 
+  /**
+   * Whether some saved bytes may be from a codec that the job wrote by hand. Tessera's own such
+   * codecs are recorded alike, so only the job's jar can tell, except in the tables that {@link
+   * tessera.api.ServedTable} declares.
+   */
+  public boolean mayBeOpaque() {
+    return byUse.entrySet().stream()
+        .filter(each -> !each.getKey().startsWith(ARGUMENT))
+        .filter(each -> !each.getKey().endsWith(".stamped-ids"))
+        .anyMatch(each -> each.getValue().hasPartByHand());
+  }
+
   /** The first of these uses whose bytes the job reads with a codec that it has written by hand. */
   public Optional<String> firstOpaqueIn(Declarations job) {
     return codecsOf(job).entrySet().stream()

@@ -80,6 +80,37 @@ class RestoreCheckTest {
         .isEqualTo(Schemas.of(declare(next)));
   }
 
+  @Test
+  void builtInCodecIsNotTakenForTheHandWrittenOneThatItReplaces() {
+    Declarations former = jobWith(Codec.of(Codec.LONG::write, Codec.LONG::read), 0L);
+    Declarations next = jobWith(ByteSlice.CODEC, new ByteSlice());
+    var backup =
+        new DriverMessage.Restoring(
+            Optional.of(Outline.of(former)),
+            Optional.of(Schemas.of(former)),
+            Optional.of(new byte[1]),
+            true,
+            false,
+            "");
+
+    assertThatThrownBy(() -> RestoreCheck.fit(next, backup, () -> former))
+        .hasMessageContainingAll("table total is written by hand", "--unchecked");
+    assertThat(Schemas.of(former).mayBeOpaque()).isTrue();
+    assertThat(RestoreCheck.fit(next, backup, () -> next)).isEqualTo(Schemas.of(next));
+  }
+
+  @Test
+  void servedTableNeedsNoFormerJar() {
+    Job job =
+        (tables, _) -> {
+          var _ =
+              ServedTable.declare(tables, tables.longs("counts", Partitioner.hash(), Merge.sum()));
+          return Controller::serveForever;
+        };
+
+    assertThat(Schemas.of(declare(job)).mayBeOpaque()).isFalse();
+  }
+
   private static <T> Declarations jobWith(Codec<T> codec, T initial) {
     Job job =
         (tables, _) -> {
