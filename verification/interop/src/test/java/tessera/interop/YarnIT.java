@@ -46,7 +46,8 @@ class YarnIT {
     hadoop = new SecureHadoop();
     hadoop.start();
     cluster = scratch.resolve("cluster");
-    Machine.run(up("--workers 3 --memory 2g --controller-memory 2g"));
+    // No default store, which could stand in for files that the workers have lost.
+    Machine.run(up("--workers 3 --memory 2g --controller-memory 2g --ephemeral"));
     client = ProtocolClient.connect(cluster);
     Machine.run(pageRank("generated:web?links=200K&seed=5", scratch.resolve("expected")));
     ranks = sortedLines(scratch.resolve("expected"));
@@ -137,6 +138,7 @@ class YarnIT {
   @Test
   @Order(4)
   void publishedTableOutlastsTheLossOfEveryContainerAtOnce() throws Exception {
+    assertThat(client.defaultStore()).isEmpty();
     ProcessBuilder top = tessera("table top ranks 10 --cluster %s", cluster);
     String rows = Machine.run(top);
     assertThat(rows).hasLineCount(10);
@@ -147,13 +149,6 @@ class YarnIT {
         .untilAsserted(
             () -> assertThat(pids(client.status())).hasSize(6).doesNotContainAnyElementsOf(before));
     assertThat(Machine.run(top)).isEqualTo(rows);
-  }
-
-  @Test
-  @Order(4)
-  void whatIsSavedIsAlsoOnHdfsByDefault() {
-    assertThat(client.defaultStore()).startsWith("hdfs://site/user/alice/.tessera/application_");
-    assertThat(hadoop.shell("-ls", "-R", client.defaultStore())).containsPattern("(?m)^-rw");
   }
 
   /** The site allows two attempts, as Hadoop does by default. */
@@ -209,6 +204,7 @@ class YarnIT {
   @Order(8)
   void upThatFailsLeavesAClusterThatHasSavedSomething() throws Exception {
     Machine.run(tessera("yarn down %s", cluster));
+    assertThat(hadoop.shell("-ls", "/user/alice/.tessera")).isEmpty();
     Process up =
         up("--workers 2 --memory 8g --controllers 1")
             .redirectOutput(scratch.resolve("console").toFile())
@@ -234,6 +230,15 @@ class YarnIT {
 
   @Test
   @Order(9)
+  void whatIsSavedIsAlsoOnHdfsByDefault() throws Exception {
+    try (ProtocolClient latest = ProtocolClient.connect(cluster)) {
+      assertThat(latest.defaultStore()).startsWith("hdfs://site/user/alice/.tessera/application_");
+      assertThat(hadoop.shell("-ls", "-R", latest.defaultStore())).containsPattern("(?m)^-rw");
+    }
+  }
+
+  @Test
+  @Order(10)
   void workerIsGivenBackWhenItsMachineIsToBeDecommissioned() throws Exception {
     Machine.run(tessera("graph drop web --cluster %s", cluster));
     await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("RUNNING"));
@@ -246,7 +251,7 @@ class YarnIT {
 
   /** Passes only while its bug shows. */
   @Test
-  @Order(10)
+  @Order(11)
   @Tag("known-bug")
   void recordsOutlastAKillOfTheApplication() throws Exception {
     Path records;
