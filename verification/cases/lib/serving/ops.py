@@ -44,7 +44,7 @@ def verdict(shows, line):
 
 def _uncaught(kind, value, trace):
     traceback.print_exception(kind, value, trace)
-    _clean()
+    atexit._run_exitfuncs()  # os._exit would skip them.
     print("could not set up: %r" % value, flush=True)
     os._exit(2)
 
