@@ -756,6 +756,7 @@ This page is written by journal/make-index.
 - [Neighbours of an empty graph failed the job](bugs/model/neighbours-of-empty-built-graph-fail-job.md)
 - [`--start` took a tiny rank for a missing one](bugs/model/pagerank-start-revives-untrusted-pages.md)
 - [Updates were refused, and yet were in the output](bugs/model/refused-update-counts-when-serving-job-ends.md)
+- [`restore --jar` took `ByteSlice.CODEC` for the hand-written codec that it replaced](bugs/model/restore-jar-takes-a-built-in-codec-for-a-hand-written-one.md)
 - [`restore --jar` accepted codecs that it could not compare](bugs/model/restore-jar-with-other-codec-swaps-values.md)
 - [Every update waited for all shared values to be saved again](bugs/model/shared-values-are-saved-for-every-update.md)
 - [Codecs merged different keys](bugs/model/string-codec-merges-different-keys.md)
@@ -863,6 +864,7 @@ This page is written by journal/make-index.
 - [`--overwrite` deleted files of the table that the job had read](bugs/output/overwrite-deletes-files-of-the-input-table.md)
 - [`--overwrite` replaced an input that was named through another connector](bugs/output/overwrite-replaces-input-through-viewfs-fallback.md)
 - [`--overwrite` replaced files that the job had read](bugs/output/overwrite-replaces-subdirectory-of-input.md)
+- [`--overwrite` waited for each lost block of the old output](bugs/output/overwrite-waits-for-each-lost-block-of-the-old-output.md)
 - [`./tessera package DIR` deleted what any `lib/files.txt` listed](bugs/output/package-deletes-listed-files.md)
 - [Parquet output held strings that are not UTF-8](bugs/output/parquet-output-with-invalid-utf8.md)
 - [Some commits knew their moved parts only by name and length](bugs/output/parts-known-only-by-name-and-length.md)
@@ -930,7 +932,8 @@ This page is written by journal/make-index.
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
 - [An upgrade can bind a job's store to a bare mount point](bugs/stores/upgrade-binds-the-store-to-a-bare-mount-point.md)
 - [The upgrade gave no store to a job that began under 0.1.0, nor to a batch job](bugs/stores/upgrade-gives-no-store-to-a-job-of-0.1.0.md)
-- [After an upgrade, one dead worker of three stopped a job's updates](bugs/stores/upgrade-with-a-dead-worker-stops-updates.md)
+- [An upgrade took a bare mount point for the store if one worker was late](bugs/stores/upgrade-takes-a-bare-mount-point-if-one-worker-is-late.md)
+- [After an upgrade, one dead worker of three stops a job's updates](bugs/stores/upgrade-with-a-dead-worker-stops-updates.md)
 - [`backup --verify` exited with 1 for a mistyped bucket](bugs/stores/verify-exits-with-1-for-mistyped-bucket.md)
 - [One failed request to WebHDFS cost a recovery](bugs/stores/webhdfs-check-bypasses-failover.md)
 - [`webhdfs://` failed for want of a class](bugs/stores/webhdfs-lacks-a-class.md)

@@ -12,5 +12,5 @@ The workers beside the leader may be the first to return, so the check also need
 
 **Test.** `ConfirmationTest.upgradeMakesNoDirectoryForACopyUnderABareMountPoint`, which failed without the fix, and the case of this name.
 
-**Cost.** If the store is on the leader's own disk, such a job's first update waits until [enough of those workers](upgrade-with-a-dead-worker-stops-updates.md) are back and have looked at the store. `status` says what it waits for.
+**Cost.** If the store is on the leader's own disk, such a job's first update waits until those workers [are back](upgrade-with-a-dead-worker-stops-updates.md) and have looked at the store. `status` says what it waits for.
 If three workers share the leader's machine and all others stay away for 10 s, no machine shows that a mount is missing.

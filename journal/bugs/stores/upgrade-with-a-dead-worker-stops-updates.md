@@ -1,6 +1,6 @@
-# After an upgrade, one dead worker of three stopped a job's updates
+# After an upgrade, one dead worker of three stops a job's updates
 
-Date: 2027-01-09. Status: fixed. It was never released.
+Date: 2027-01-09. Status: open. A fix lost data, and was undone.
 
 **Who found it.** An independent check of [the fix](upgrade-binds-the-store-to-a-bare-mount-point.md) that caused it.
 
@@ -8,6 +8,6 @@ Date: 2027-01-09. Status: fixed. It was never released.
 
 **The cause.** The proof of the store demanded as many workers as a file had copies before the upgrade, even after the leader had given one up.
 
-**The fix.** Once the absent ones have been given up, more than half of that number is enough: two of three. The one worker beside the leader still proves nothing alone.
+**The fix that failed.** Two of three were made enough. The same check then showed [a loss](upgrade-takes-a-bare-mount-point-if-one-worker-is-late.md), so the wait is back. 0.2.0 recorded only its workers' names, so the leader cannot tell a dead worker of its own machine from a late one of another. `status` names the remedies: start a third worker, or restart the leader.
 
-**The test.** The case of this name, which showed the bug before the fix.
+**The test.** The case of this name, which is expected to fail.

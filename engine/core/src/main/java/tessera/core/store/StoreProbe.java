@@ -26,11 +26,8 @@ final class StoreProbe {
 
   private record Attempt(String probe, Volumes volumes, PathCheck check, long begunTick) {}
 
-  /**
-   * {@code enoughWereBack} says whether enough of the workers that this leader inherited took part.
-   */
-  private record Proof(
-      Volumes volumes, long begunTick, Set<String> workers, boolean enoughWereBack) {}
+  /** {@code allWereBack} says whether the workers that this leader inherited took part. */
+  private record Proof(Volumes volumes, long begunTick, Set<String> workers, boolean allWereBack) {}
 
   private final Store store;
   private final StoreDirectories directories;
@@ -65,9 +62,7 @@ final class StoreProbe {
                     || (it.volumes.equals(recorded) && it.workers.containsAll(workers())));
     if (usable.filter(it -> PathCheck.lacksMount(it.volumes, recorded, location)).isPresent()) {
       problem = "the leader lacks the file system of " + location + "; mount it there";
-    } else if (usable
-        .filter(it -> !it.enoughWereBack && recorded.equals(Volumes.NONE))
-        .isPresent()) {
+    } else if (usable.filter(it -> !it.allWereBack && recorded.equals(Volumes.NONE)).isPresent()) {
       // After an upgrade, the workers beside the leader may well be the first to return.
       problem =
           "too few workers are back to show that %s is the same on all; start them, or restart the leader if they are gone for good"
@@ -98,7 +93,7 @@ final class StoreProbe {
           if (PathCheck.isNeededFor(location, volumes)) {
             checking = Optional.of(attempt);
           } else {
-            pass(attempt, /* enoughWereBack= */ true);
+            pass(attempt, /* allWereBack= */ true);
           }
         },
         this::fail);
@@ -114,8 +109,9 @@ final class StoreProbe {
     boolean late = check.isLate();
     int present = store.staying().size();
     if (present >= store.copyCount.needed() && check.isFoundByEnough()) {
-      boolean mostAreBack = 2 * present > store.membership.inheritedCopies();
-      pass(attempt, store.membership.absent().isEmpty() && mostAreBack);
+      pass(
+          attempt,
+          store.membership.absent().isEmpty() && present >= store.membership.inheritedCopies());
     } else if (late && check.problem().isPresent()) {
       checking = Optional.empty();
       proof = Optional.empty();
@@ -126,9 +122,9 @@ final class StoreProbe {
   }
 
   /** The proof counts once the probe is gone, so that a job that ends at once leaves nothing. */
-  private void pass(Attempt attempt, boolean enoughWereBack) {
+  private void pass(Attempt attempt, boolean allWereBack) {
     checking = Optional.empty();
-    var passed = new Proof(attempt.volumes, attempt.begunTick, workers(), enoughWereBack);
+    var passed = new Proof(attempt.volumes, attempt.begunTick, workers(), allWereBack);
     directories.remove(
         attempt.probe,
         () -> {
