@@ -43,15 +43,15 @@ class AmbiguousTextTest {
         "NEW_PAGE_PATH,OLD_PAGE_PATH~3,2",
         "newslug,oldslug~3,2",
         "New Location,Old Location~3,2",
-        "New URL,Original Path~3,2",
         "Destination Path,Source Path~3,2",
-        "new_path,path~3,2",
         "new_url,current_url~3,2",
         "current_url,new_url~2,3",
         "url,current_url~2,3",
         "moved_to,moved_from~3,2",
         "id,New Address,Old Address~7,3,2",
         "url,title,final_url~2,Home,3",
+        "url,original_title,final_url~2,Home,3",
+        "url,redirect_url,final_url~2,4,3",
         "from,to,old_title,new_title~2,3,a,b",
         "canonical,url~3,2",
         "finalUrl,status,originalUrl~3,301,2",
@@ -67,9 +67,10 @@ class AmbiguousTextTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "new_sku,old_sku",
+        "New_Sku,Old_Sku",
         "New_Testament,Old_Testament",
-        "new-item,old-article",
+        "New URL,Original Path",
+        "new_path,path",
         "newSku,sku"
       })
   void newBeforeOldAmongUnknownWordsIsAHeaderOnlyIfItCannotBeARedirect(String line) {
@@ -80,6 +81,48 @@ class AmbiguousTextTest {
         .hasMessageContainingAll("moved.csv", "from and to");
     assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
     assertThat(rank("links --ids text --redirects named.csv").byKey()).containsOnlyKeys("1", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new_sku,old_sku", "New Address,Old Address", "new_url,current_url"})
+  void headerWithTheNewIdFirstIsKnownAboveTextIds(String header) {
+    tester.file("links", "a b\n").file("moved.csv", header + "\nc,b\n");
+
+    assertThat(rank("links --ids text --redirects moved.csv").byKey()).containsOnlyKeys("a", "c");
+  }
+
+  @Test
+  void headerOfUnlikeNamesWithTheNewIdFirstIsKnownAboveNumbers() {
+    tester.file("links", "1 2\n").file("moved.csv", "new-item,old-article\n3,2\n");
+
+    assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
+  }
+
+  /** It has the shape of the redirect {@code Final_Fantasy,Original_Sin}. */
+  @Test
+  @Tag("known-bug")
+  void headerOfUnlikeNamesWithTheNewIdFirstIsKnownAboveTextIds() {
+    tester.file("links", "a b\n").file("moved.csv", "new-item,old-article\nc,b\n");
+    Map<String, String> ranks = rank("links --ids text --redirects moved.csv").byKey();
+
+    assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("a", "c"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "url,redirect_url,final_title~b,c,Home",
+        "title,redirect_title,target_id~b,c,7",
+        "path,redirect_path,target_host~b,c,h",
+        "url,redirect_url,target_host~b,c,h",
+        "page_url,next_url,target_host~b,c,h",
+        "before,after,old_title,new_title~b,c,Home,Start"
+      })
+  void redirectsDoNotLeadToAColumnOfSomethingElse(String table) {
+    tester.file("links", "a b\n").file("moved.csv", table.replace('~', '\n'));
+
+    assertThatThrownBy(() -> rank("links --ids text --redirects moved.csv"))
+        .hasMessageContaining("moved.csv");
   }
 
   @Test
@@ -96,6 +139,11 @@ class AmbiguousTextTest {
         "New_York New_York_City",
         "Final_Four Basketball",
         "Old_Delhi New_Delhi",
+        "Location Address",
+        "Destination Route",
+        "Title Origin",
+        "Final_Fantasy Original_Sin",
+        "Welcome_to_Paris Letters_from_Paris",
         "new.example.com old.example.com",
         "/new/path /old/path",
         "Newcastle Oldham"

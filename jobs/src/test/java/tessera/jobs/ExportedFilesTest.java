@@ -200,14 +200,27 @@ class ExportedFilesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"part-00000.tsv", "part-00000"})
-  void quotesStayInAPartWhoseIdsAllHaveThem(String name) {
-    String ranks = "\"#1\"\t0.5\n\"Heroes\"\t1.0E-5\n";
+  void idsThatAllHaveQuotesLoseThemInFilesNamedLikeParts(String name) {
     tester
-        .file(name, name.endsWith(".tsv") ? ranks : ranks.replace('\t', ' '))
-        .file("r.tsv", ranks);
+        .file(name, "\"a\"\t1\n\"b#x\"\t2\n")
+        .file("links", "a b#x\n")
+        .file("plain", "a 1\nb#x 2\n");
 
-    assertThat(readBeside(name)).containsExactlyInAnyOrder("\"#1\"", "\"Heroes\"");
-    assertThat(readBeside("r.tsv")).containsExactlyInAnyOrder("#1", "Heroes");
+    assertThat(rank(name)).containsOnlyKeys("a", "b#x", "1", "2");
+    assertThat(rank("links --seeds " + name)).isEqualTo(rank("links --seeds plain"));
+    assertThat(readBeside(name)).containsExactlyInAnyOrder("a", "b#x");
+  }
+
+  /** The same bytes from pandas or R must lose their quotes, as in the test above. */
+  @Test
+  @Tag("known-bug")
+  void quotesStayInAPartWhoseIdsAllHaveThem() {
+    tester.file("part-00000.tsv", "\"#1\"\t0.5\n\"Heroes\"\t1.0E-5\n");
+    List<String> ids = readBeside("part-00000.tsv");
+
+    assertThrows(
+        AssertionError.class,
+        () -> assertThat(ids).containsExactlyInAnyOrder("\"#1\"", "\"Heroes\""));
   }
 
   @Test

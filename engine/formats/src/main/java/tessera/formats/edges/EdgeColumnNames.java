@@ -34,6 +34,26 @@ final class EdgeColumnNames {
   private static final Pattern SOURCE_NAME = idsWith(SOURCE_WORDS);
   private static final Pattern TARGET_NAME = idsWith(TARGET_WORDS);
 
+  private static final String OLD_WORDS =
+      "(?:old|orig|original|prev|previous|former|legacy|requested|alias)";
+  private static final String NEW_WORDS =
+      "(?:new|final|current|canonical|resolved|location|(?:redirects?|redirected|moved)to)";
+  private static final Pattern OLD_NAME = idsWith("(?:" + OLD_WORDS + "|" + SOURCE_WORDS + ")");
+  private static final Pattern NEW_NAME = idsWith("(?:" + NEW_WORDS + "|" + TARGET_WORDS + ")");
+
+  /** In lower case only, since {@code New_Testament Old_Testament} may be a record. */
+  private static final Pattern NEW_BEFORE_OLD =
+      Pattern.compile(
+          NEW_WORDS
+              + "([-_ ][-_ a-z]+),"
+              + OLD_WORDS
+              + "\\1|([-_ a-z]+[-_ ])"
+              + NEW_WORDS
+              + ",\\2"
+              + OLD_WORDS);
+
+  private static final Pattern PLAIN_NAME = Pattern.compile("(?=.)" + IDS);
+
   /** What pandas, R and databases call a column of row numbers. */
   private static final Pattern ROW_NUMBER =
       Pattern.compile("(?i)|unnamed.*|index|row.*|(edge.?)?id");
@@ -84,6 +104,23 @@ final class EdgeColumnNames {
     List<Integer> targets = matching(names, TARGET_NAME);
     return sources.size() == 1 && targets.size() == 1
         ? Optional.of(List.of(sources.getFirst(), targets.getFirst()))
+        : Optional.empty();
+  }
+
+  /**
+   * The positions of a redirect's ends, among names such as {@code new_url,old_url}. One of the two
+   * may say nothing of its direction, as in {@code canonical,url}.
+   */
+  static Optional<List<Integer>> oldAndNew(List<String> names) {
+    if (NEW_BEFORE_OLD.matcher(String.join(",", names)).matches()) {
+      return Optional.of(List.of(1, 0));
+    }
+    List<Integer> olds = matching(names, OLD_NAME);
+    List<Integer> news = matching(names, NEW_NAME);
+    List<Integer> from = olds.isEmpty() ? matching(names, PLAIN_NAME) : olds;
+    List<Integer> to = news.isEmpty() ? matching(names, PLAIN_NAME) : news;
+    return from.size() == 1 && to.size() == 1 && !from.equals(to) && !mayBeIds(names)
+        ? Optional.of(List.of(from.getFirst(), to.getFirst()))
         : Optional.empty();
   }
 

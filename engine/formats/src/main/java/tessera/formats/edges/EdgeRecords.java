@@ -235,7 +235,7 @@ abstract sealed class EdgeRecords implements RecordSink
     return !rules.isEarlier()
         && (kind.areEdges()
             ? EdgeColumnNames.nameBothEnds(names)
-                || asRedirects(names).filter(RedirectColumns::mayBeHeader).isPresent()
+                || asRedirects(names).filter(each -> each.mayBeHeader(hasNumericIds())).isPresent()
             : names.size() == 1 && EdgeColumnNames.namesIds(names.getFirst()));
   }
 

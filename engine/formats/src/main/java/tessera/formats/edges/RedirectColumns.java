@@ -1,10 +1,10 @@
 package tessera.formats.edges;
 
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -14,8 +14,9 @@ import tessera.api.BadInputException;
 import tessera.formats.records.Schema;
 
 /**
- * Which way the names of a table of redirects lead. A name is split into words, however it is
- * spelt, and one of those may give it an age. A redirect leads from the older column to the newer.
+ * Which way the names of a table of redirects lead. Those that {@link EdgeColumnNames#oldAndNew}
+ * knows decide. Others are split into words, however they are spelt, and one of those may give a
+ * name an age. A redirect leads from the older column to the newer.
  */
 final class RedirectColumns {
   private enum Age {
@@ -37,47 +38,46 @@ final class RedirectColumns {
           new Direction(Age.OLD, setOf("src source from origin start")),
           new Direction(Age.NEW, setOf("dst dest destination target tgt to end location")));
 
-  private static final Set<String> IDS =
-      setOf("node vertex page url uri host domain site user id key name");
+  private static final Set<String> NOUNS =
+      setOf(
+          "node vertex page url uri host domain site user id key name address path link href slug title permalink route location");
 
-  /** These may name ids, or other columns beside those. */
-  private static final Set<String> PLACES =
-      setOf("address path link href slug title permalink route");
-
-  /** These mean something only beside a direction. */
   private static final Set<String> VERBS = setOf("redirect redirects redirected moved");
 
   private static final Pattern KNOWN_WORD =
       Pattern.compile(
-          Stream.concat(DIRECTIONS.stream().map(Direction::words), Stream.of(IDS, PLACES, VERBS))
+          Stream.concat(DIRECTIONS.stream().map(Direction::words), Stream.of(NOUNS, VERBS))
               .flatMap(Set::stream)
               .sorted(Comparator.comparingInt(String::length).reversed())
               .collect(Collectors.joining("|")));
 
   /**
-   * @param others its words that give no direction
+   * @param others its words, without those that give its age
    */
   private record Name(Age age, List<String> others) {
     static Name of(String name) {
       List<String> words =
           EdgeColumnNames.wordsIn(name).stream().flatMap(RedirectColumns::partsOf).toList();
-      Age age =
+      Direction direction =
           DIRECTIONS.stream()
-              .filter(direction -> words.stream().anyMatch(direction.words::contains))
-              .map(Direction::age)
+              .filter(each -> !Collections.disjoint(words, each.words))
               .findFirst()
-              .orElse(Age.NONE);
+              .orElse(new Direction(Age.NONE, Set.of()));
       return new Name(
-          age,
-          words.stream()
-              .filter(word -> DIRECTIONS.stream().noneMatch(each -> each.words.contains(word)))
-              .toList());
+          direction.age, words.stream().filter(word -> !direction.words.contains(word)).toList());
     }
 
-    boolean isMadeOf(Predicate<String> nouns) {
-      return age == Age.NONE
-          ? !others.isEmpty() && others.stream().allMatch(nouns)
-          : others.stream().allMatch(nouns.or(VERBS::contains));
+    boolean isKnown() {
+      return others.stream().allMatch(word -> NOUNS.contains(word) || VERBS.contains(word));
+    }
+
+    /** A bare {@code id} may number the rows. */
+    boolean isBareId() {
+      return age == Age.NONE && others.equals(List.of("id"));
+    }
+
+    boolean isAlike(Name other) {
+      return !others.isEmpty() && others.equals(other.others);
     }
   }
 
@@ -92,19 +92,20 @@ final class RedirectColumns {
   }
 
   /** Whether the line must not pass for a redirect. {@code old new} does no harm as one. */
-  boolean mayBeHeader() {
-    List<List<Integer>> readings = readings();
-    return readings.isEmpty()
-        ? leadsBackwards()
-        : names.size() > 2 || readings.getFirst().getFirst() > 0;
+  boolean mayBeHeader(boolean numericIds) {
+    return EdgeColumnNames.oldAndNew(header)
+        .or(this::onlyPair)
+        .map(ends -> header.size() > 2 || ends.getFirst() > 0)
+        .orElseGet(() -> leadsBackwards(numericIds));
   }
 
   /** The positions of a redirect's ends, if the names tell them. Throws if they leave a doubt. */
   Optional<List<Integer>> ends(Schema schema, boolean numericIds) {
-    List<List<Integer>> readings = readings();
-    if (readings.size() == 1 || (readings.isEmpty() && !leadsBackwards())) {
-      return readings.stream().findFirst();
-    } else if (names.size() == 2 && (numericIds || schema.isTyped())) {
+    Optional<List<Integer>> ends = EdgeColumnNames.oldAndNew(header).or(this::onlyPair);
+    boolean isHeader = numericIds || schema.isTyped();
+    if (!ends.map(this::hasRival).orElseGet(() -> leadsBackwards(isHeader))) {
+      return ends;
+    } else if (names.size() == 2 && isHeader) {
       return Optional.of(List.of(1, 0));
     }
     throw new BadInputException(
@@ -115,53 +116,67 @@ final class RedirectColumns {
                 names.size() == 2 ? ", above that line if it is a redirect" : ""));
   }
 
-  /** By the names whose words are all known, without and with {@link #PLACES}. */
-  private List<List<Integer>> readings() {
-    return Stream.of(
-            endsAmong(IDS::contains),
-            endsAmong(word -> IDS.contains(word) || PLACES.contains(word)))
-        .flatMap(Optional::stream)
-        .distinct()
-        .toList();
-  }
-
-  private Optional<List<Integer>> endsAmong(Predicate<String> nouns) {
-    List<List<Integer>> directed =
-        Stream.of(Age.OLD, Age.CURRENT, Age.NEW)
-            .map(age -> columnsOf(age, nouns))
-            .filter(columns -> !columns.isEmpty())
-            .toList();
-    List<Integer> ends =
-        Stream.concat(
-                directed.stream().flatMap(List::stream),
-                directed.size() == 1 ? columnsOf(Age.NONE, nouns).stream() : Stream.empty())
+  /**
+   * Two names that differ only in age, as {@code newPath,oldPath} do, if no others may be the ends.
+   * Any two columns before them may.
+   */
+  private Optional<List<Integer>> onlyPair() {
+    List<Integer> known =
+        IntStream.range(0, names.size())
+            .filter(column -> names.get(column).isKnown() && !names.get(column).isBareId())
+            .boxed()
             .sorted(Comparator.comparing(column -> names.get(column).age))
             .toList();
-    return ends.size() == 2 && names.get(ends.getFirst()).age != names.get(ends.getLast()).age
-        ? Optional.of(ends)
+    if (known.size() != 2 || Collections.max(known) > 2) {
+      return Optional.empty();
+    }
+    Name from = names.get(known.getFirst());
+    Name to = names.get(known.getLast());
+    return from.isAlike(to) && from.age != to.age && from.age != Age.NONE && to.age != Age.NONE
+        ? Optional.of(known)
         : Optional.empty();
   }
 
-  private List<Integer> columnsOf(Age age, Predicate<String> nouns) {
-    return IntStream.range(0, names.size())
-        .filter(column -> names.get(column).age == age && names.get(column).isMadeOf(nouns))
-        .boxed()
-        .toList();
+  /**
+   * Whether the ends name different things, and a third column fits better. That is so in {@code
+   * id,old_path,new_url} and {@code url,redirect_url,target_host}.
+   */
+  private boolean hasRival(List<Integer> ends) {
+    Name from = names.get(ends.getFirst());
+    Name to = names.get(ends.getLast());
+    return from.age == Age.NONE
+        && !to.others.isEmpty()
+        && !to.others.containsAll(from.others)
+        && IntStream.range(0, names.size())
+            .filter(column -> !ends.contains(column))
+            .mapToObj(names::get)
+            .filter(Name::isKnown)
+            .anyMatch(
+                third ->
+                    from.isBareId()
+                        ? third.age == Age.OLD
+                        : third.others.containsAll(from.others)
+                            && !Collections.disjoint(third.others, VERBS));
   }
 
   /**
-   * Whether the columns that would be read in order have the newer first, among any words. {@code
-   * New_Testament Old_Testament} has, and may yet be a redirect. Names with dots are hosts.
+   * Whether the columns that would be read in order have the newer first. If the line may be a
+   * redirect, such as {@code Final_Fantasy Original_Sin}, their other words must be the same or all
+   * known. Names with dots are hosts.
    */
-  private boolean leadsBackwards() {
-    if (names.size() < 2 || names.size() > 3 || String.join("", header).contains(".")) {
+  private boolean leadsBackwards(boolean isHeader) {
+    if (names.size() < 2
+        || names.size() > 3
+        || String.join("", header).contains(".")
+        || EdgeColumnNames.sourceAndTarget(header).isPresent()) {
       return false;
     }
     Name first = names.get(0);
     Name second = names.get(1);
+    boolean bothHaveAges = first.age != Age.NONE && second.age != Age.NONE;
     return first.age.compareTo(second.age) > 0
-        && (first.others.equals(second.others)
-            || (first.age != Age.NONE && second.age != Age.NONE));
+        && (first.isAlike(second)
+            || (bothHaveAges && (isHeader || (first.isKnown() && second.isKnown()))));
   }
 
   /** Known words may be written as one, as in {@code newurl}. */

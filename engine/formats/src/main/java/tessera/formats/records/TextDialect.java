@@ -63,9 +63,6 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
   private static final Pattern TEXT_PART =
       Pattern.compile("(?s)(.*[-/])?part-[0-9]{5,}(\\.tsv)?(\\.(gz|zstd?|bz2|lz4|snappy))?");
 
-  /** A line of a job's results, whose id has quotes of its own. */
-  private static final Pattern QUOTED_RESULT = Pattern.compile("\"[^\"]*\"([ \t][-+.0-9E]+)+");
-
   private static final Pattern ID_BEFORE_SEPARATOR = Pattern.compile("#[^#\\s]\\S*?[\001;|,]");
   private static final Pattern URL_AS_SECOND_WORD = Pattern.compile(" *\\S+ +\\w+://");
   private static final Pattern QUOTED = Pattern.compile("\"[^\"]*\"");
@@ -131,11 +128,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
       }
     }
     boolean blank = separator == ' ' || separator == '\t';
-    boolean areResults =
-        isNamedAsOutput(input.split.location())
-            && !sink.hasNumericIds()
-            && lines.stream().allMatch(QUOTED_RESULT.asMatchPredicate());
-    boolean quoted = !sink.keepsSpaces() && !areResults && isQuoted(lines, settings);
+    boolean quoted = !sink.keepsSpaces() && isQuoted(lines, settings);
     boolean lacksTabs = !lines.isEmpty() && lines.stream().noneMatch(line -> line.contains("\t"));
     if (sink.hasProse()
         && (separator == ' ' || (blank && lacksTabs))
