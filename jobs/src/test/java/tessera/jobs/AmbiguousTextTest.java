@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -263,6 +264,29 @@ class AmbiguousTextTest {
     tester.file("links", "1 2 1\n2 3 1\n3 1 1\n");
 
     assertThat(rank("links").byKey()).containsOnlyKeys("1", "2", "3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void equalWeightsAreIgnoredInALongRing(int weight) {
+    tester.file(
+        "links",
+        IntStream.range(0, 30)
+            .mapToObj(page -> page + " " + (page + 1) % 30 + " " + weight + "\n")
+            .collect(Collectors.joining()));
+
+    assertThat(rank("links").byKey()).isEqualTo(rank("links --columns 0,1").byKey());
+  }
+
+  /** They have the shape of the equal weights in the test above. */
+  @Test
+  @Tag("known-bug")
+  void rowNumbersOfLinksToOnePageAreNotTakenForSources() {
+    tester.file("links", "0 17 5\n1 42 5\n2 99 5\n");
+    Map<String, String> ranks = rank("links").byKey();
+
+    assertThrows(
+        AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("5", "17", "42", "99"));
   }
 
   /** The same bytes are a weighted path, which a job that uses weights must read. */

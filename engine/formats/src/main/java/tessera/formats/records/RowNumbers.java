@@ -33,7 +33,8 @@ final class RowNumbers {
 
   /**
    * Throws if the first lines of a file count up before two columns that look alike, or before any
-   * two of whole numbers if the job would ignore the last.
+   * two of whole numbers if the job would ignore the last, unless that is one positive number
+   * throughout.
    */
   static void refuseBeforeIds(
       String location, List<String> lines, char separator, boolean ignoresWeights) {
@@ -42,10 +43,9 @@ final class RowNumbers {
             .takeWhile(row -> row.size() == 3 && row.stream().allMatch(INTEGER))
             .map(row -> row.stream().mapToLong(Long::parseLong).toArray())
             .toList();
-    boolean isShortAndUnweighted =
-        rows.size() < FEWEST_LINES && rows.stream().allMatch(row -> row[2] == 1);
+    boolean hasEqualWeights = values(rows, 2).size() == 1 && rows.getFirst()[2] > 0;
     if (rows.size() >= Math.max(2, lines.size())
-        && ((ignoresWeights && !isShortAndUnweighted)
+        && ((ignoresWeights && !hasEqualWeights)
             || endInSimpleGraph(rows)
             || (rows.size() >= FEWEST_LINES && endInIds(rows)))) {
       throw new BadInputException(
