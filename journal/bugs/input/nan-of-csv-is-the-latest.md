@@ -6,8 +6,8 @@ Date: 2027-01-09. Status: fixed.
 
 **Cause.** Only a NaN of a typed column became null. As text it was compared with a number as Java's greatest double. `--where` had the same mistake between two fields: `NaN > 5` and `-inf > -5` held, by the order of text.
 
-**Fix.** `Values.isNotFinite` knows the spellings, now with `-nan`. `--latest-by` reads them as it reads the doubles. In a condition they are numbers where two fields of CSV both spell one, or one is a number of JSON. Beside a string of the condition a field stays text, so `lang = 'nan'` still finds that language.
+**Fix.** `Values.isNotFinite` knows the spellings, now with `-nan`. `--latest-by` reads them as it reads the doubles. In a condition they are numbers where the other field of CSV spells one in digits, or one is a number of JSON. Beside a string of the condition a field stays text, so `lang = 'nan'` still finds that language.
 
 **Test.** `NotFiniteValuesTest`.
 
-**Cost.** Two fields of CSV that both hold the word `nan` are no longer equal.
+**What failed.** Two such words were first taken for numbers too, [which broke columns of names](words-like-nan-in-text-columns-compare-as-numbers.md).

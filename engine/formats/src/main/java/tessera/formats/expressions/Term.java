@@ -65,8 +65,8 @@ public interface Term {
   private static Object apply(Operator operator, Object a, Object b) {
     return switch (operator) {
       case NOT -> !Values.truth(a);
-      case EQUAL -> Values.order(a, b) == 0;
-      case NOT_EQUAL -> Values.order(a, b) != 0;
+      case EQUAL -> Values.areEqual(a, b);
+      case NOT_EQUAL -> !Values.areEqual(a, b);
       case LESS_THAN -> Values.order(a, b) < 0;
       case LESS_THAN_OR_EQUAL -> Values.order(a, b) <= 0;
       case GREATER_THAN -> Values.order(a, b) > 0;

@@ -38,6 +38,13 @@ public final class Times {
               + "|\\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[-/., ]+\\d");
   private static final Pattern ZONE = Pattern.compile("(?<=:\\d\\d)[.,\\d]* ?(Z\\b|[-+A-Z].*)");
 
+  private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)\\d(:\\d\\d| ?[ap]m\\b)");
+  private static final Pattern WORD = Pattern.compile("\\p{L}+");
+  private static final Pattern WORD_OF_DATE =
+      Pattern.compile(
+          "(?i)(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?"
+              + "|(mon|tues?|wed(nes)?|thu(rs?)?|fri|sat(ur)?|sun)(day)?|st|nd|rd|th|at|of|t|z|utc|gmt");
+
   /** An hour or a serial number after a date, which would pass for an offset. */
   private static final Pattern DATE_AND_NUMBER = Pattern.compile("\\d{4}([-/]\\d\\d?){2}-\\d+");
 
@@ -125,10 +132,17 @@ public final class Times {
 
   /** Whether text that is no time that can be read may be one, on the other side of this time. */
   static boolean isUnclearBeside(String text, String time) {
-    return OUT_OF_ORDER.matcher(text).find()
+    return (OUT_OF_ORDER.matcher(text).find() && !isProse(text))
         || (mayBeTime(text)
             && zoneIn(text).filter(zone -> !zone.equals("Z")).isPresent()
             && !areDaysApart(text, time));
+  }
+
+  /** Any words may follow a time of day, since they may name its zone. */
+  private static boolean isProse(String text) {
+    return WORD.matcher(TIME_OF_DAY.split(text, 2)[0])
+        .results()
+        .anyMatch(word -> !WORD_OF_DATE.matcher(word.group()).matches());
   }
 
   /**

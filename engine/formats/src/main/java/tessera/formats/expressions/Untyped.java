@@ -20,7 +20,7 @@ public record Untyped(String text, boolean isLiteral) {
   }
 
   /** Orders this and a string, or another of its kind. */
-  int compareWith(Object other) {
+  int compareWith(Object other, boolean needsOrder) {
     String otherText = other.toString();
     int asText = Values.compareText(text, otherText);
     if (asText == 0) {
@@ -31,12 +31,13 @@ public record Untyped(String text, boolean isLiteral) {
     if ((theirs instanceof Instant && isNoCode(this, ours))
         || (ours instanceof Instant && isNoCode(other, theirs))) {
       throw new BadRecordException("two numbers or two times to compare, and not one of each");
-    } else if (theirs instanceof Instant
-        ? ours instanceof String && Times.isUnclearBeside(text, otherText)
-        : theirs instanceof String
-            && Times.mayBeTime(text)
-            && Times.isUnclearBeside(otherText, text)
-            && Values.guess(text) instanceof Instant) {
+    } else if (needsOrder
+        && (theirs instanceof Instant
+            ? ours instanceof String && Times.isUnclearBeside(text, otherText)
+            : theirs instanceof String
+                && Times.mayBeTime(text)
+                && Times.isUnclearBeside(otherText, text)
+                && Values.guess(text) instanceof Instant)) {
       throw new BadRecordException("times such as 2027-01-31 23:59:00+01:00 to compare");
     } else if (ours instanceof String || Values.Type.of(ours) != Values.Type.of(theirs)) {
       return asText;

@@ -115,6 +115,10 @@ public final class Values {
 
   /** Orders two values. It throws {@link BadRecordException} if they have no type in common. */
   public static int compare(Object left, Object right) {
+    return compare(left, right, /* needsOrder= */ true);
+  }
+
+  private static int compare(Object left, Object right, boolean needsOrder) {
     if (meetAsNumbers(left, right)) {
       Number a = number(left);
       Number b = number(right);
@@ -135,10 +139,10 @@ public final class Values {
     } else if (left instanceof RawBytes || right instanceof RawBytes) {
       return Arrays.compareUnsigned(RawBytes.of(left), RawBytes.of(right));
     } else if (left instanceof Untyped field) {
-      return field.compareWith(right);
+      return field.compareWith(right, needsOrder);
     }
     return right instanceof Untyped field
-        ? -field.compareWith(left)
+        ? -field.compareWith(left, needsOrder)
         : compareText(left.toString(), right.toString());
   }
 
@@ -154,23 +158,33 @@ public final class Values {
         : compare(a, b);
   }
 
-  /** A word such as NaN is a number only beside one, so a field is still text beside a string. */
+  /** Text can differ from a time even if their order is not clear. */
+  static boolean areEqual(Object left, Object right) {
+    return meetAsNumbers(left, right)
+        ? order(left, right) == 0
+        : compare(left, right, /* needsOrder= */ false) == 0;
+  }
+
+  /** A word such as NaN is a number only beside one. Beside a string or a word it may be a name. */
   private static boolean meetAsNumbers(Object left, Object right) {
     if (left instanceof Number || right instanceof Number) {
       return true;
     }
-    boolean mayBeNumbers =
-        left instanceof Untyped field
-            ? field.isLiteral() || right instanceof Untyped
-            : right instanceof Untyped other && other.isLiteral();
-    return mayBeNumbers
-        && (isNotFinite(left.toString()) || isNotFinite(right.toString()))
-        && spellsNumber(left.toString())
-        && spellsNumber(right.toString());
+    boolean hasLiteral =
+        (left instanceof Untyped field && field.isLiteral())
+            || (right instanceof Untyped other && other.isLiteral());
+    if (!hasLiteral && !(left instanceof Untyped && right instanceof Untyped)) {
+      return false;
+    }
+    boolean leftIsWord = isNotFinite(left.toString());
+    boolean rightIsWord = isNotFinite(right.toString());
+    return (leftIsWord && rightIsWord)
+        ? hasLiteral
+        : (leftIsWord && isDecimal(right)) || (rightIsWord && isDecimal(left));
   }
 
-  private static boolean spellsNumber(String text) {
-    return isNotFinite(text) || DECIMAL.matcher(text.strip()).matches();
+  private static boolean isDecimal(Object value) {
+    return DECIMAL.matcher(value.toString().strip()).matches();
   }
 
   /** Whether text spells NaN or an infinity. */

@@ -30,7 +30,10 @@ class UntypedTest {
     "2027-01-04 10:00:00 PST, 2027-01-04 12:00:00",
     "2027-01-04 12:00:00, 2027-01-04 10:00:00 PST",
     "01/02/2028, 2027-01-04",
-    "Feb 5 2026, 2027-01-04"
+    "Feb 5 2026, 2027-01-04",
+    "'Thursday, February 5th, 2026 at 2 pm', 2027-01-04",
+    "Thu Feb 5 10:00:00 PST 2026, 2027-01-04",
+    "05-SEP-2028 10:00 America/New_York, 2027-01-04"
   })
   void timeThatCannotBeReadIsNotOrderedByItsCharacters(String field, String string) {
     assertThatThrownBy(() -> Values.compare(new Untyped(field, false), string))
