@@ -545,6 +545,7 @@ This page is written by journal/make-index.
 - [A file whose name is not UTF-8 was skipped](bugs/input/file-with-non-utf8-name-is-skipped.md)
 - [One file counted twice if one of its two stores rounded times](bugs/input/file-with-rounded-time-counts-twice.md)
 - [`*/logs/` also read files named `logs`](bugs/input/final-slash-after-glob-reads-files.md)
+- [A first redirect of two plain words reversed all the others](bugs/input/first-redirect-of-two-plain-words-reverses-all.md)
 - [Float ids missed a graph with text ids](bugs/input/float-ids-miss-a-graph-with-text-ids.md)
 - [Globs read other files than they named](bugs/input/glob-matches-other-files.md)
 - [A glob with a final slash also read plain files](bugs/input/glob-with-final-slash-reads-files.md)
@@ -610,6 +611,7 @@ This page is written by journal/make-index.
 - [After an emoji, `**` was a product](bugs/input/power-after-an-emoji-is-a-product.md)
 - [Quoted fields of TSV lost links](bugs/input/quoted-fields-of-tsv-lose-links.md)
 - [Quoted ids in lists missed their pages](bugs/input/quoted-ids-in-lists-miss-their-pages.md)
+- [Quotes stayed in edges and seeds named like parts](bugs/input/quotes-stay-in-edges-named-like-parts.md)
 - [Quotes stayed in the ids of rows, and of Spark's TSV](bugs/input/quotes-stay-in-rows-and-in-tsv-of-spark.md)
 - [Lines with more fields than the header were read in the wrong columns](bugs/input/record-wider-than-header-shifts-columns.md)
 - [A file whose records all start with # was read as empty](bugs/input/records-that-all-start-with-a-hash-vanish.md)
@@ -617,6 +619,7 @@ This page is written by journal/make-index.
 - [A recovery needed a file of metadata that later commits delete](bugs/input/recovery-needs-iceberg-metadata-that-commits-delete.md)
 - [Redirects under `new_url,old_url` were applied backwards](bugs/input/redirects-from-new-to-old.md)
 - [The header of the redirects was read as a redirect](bugs/input/redirects-header-is-read-as-data.md)
+- [Redirects led to a third column](bugs/input/redirects-lead-to-a-third-column.md)
 - [`--redirects` under a header such as `New Address,Old Address` led backwards](bugs/input/redirects-under-capitalized-names-lead-backwards.md)
 - [Redirects under `new_address,old_address` led backwards](bugs/input/redirects-under-longer-names-lead-backwards.md)
 - [Relative links of WAT missed their pages](bugs/input/relative-links-of-wat-miss-their-pages.md)
@@ -643,6 +646,7 @@ This page is written by journal/make-index.
 - [A store's failure at submission was reported as bad input](bugs/input/store-outage-at-submit-is-bad-input.md)
 - [A table that had moved to Iceberg was read by its old Delta log](bugs/input/table-moved-to-iceberg-is-read-as-old-delta.md)
 - [A test of a null list kept the record](bugs/input/test-of-a-null-list-keeps-the-record.md)
+- [Text that mentioned a month could not be compared with a date](bugs/input/text-with-a-month-cannot-be-tested-for-equality.md)
 - [Tab-separated files were split at spaces](bugs/input/tsv-empty-field-shifts-columns.md)
 - [TSV output was not read back as it was written](bugs/input/tsv-output-loses-lines-when-read-back.md)
 - [An unfinished directory of vertices and edges was read](bugs/input/uncommitted-vertices-and-edges-are-read.md)
@@ -664,6 +668,7 @@ This page is written by journal/make-index.
 - [Each branch of a `CASE` doubled the time to check it](bugs/input/where-with-long-case-never-ends.md)
 - [A whole float of JSON was another page](bugs/input/whole-float-of-json-is-another-page.md)
 - [A widened column kept its old type in old files](bugs/input/widened-float-is-compared-as-a-float.md)
+- [The name Nan differed from itself](bugs/input/words-like-nan-in-text-columns-compare-as-numbers.md)
 - [A zeroed compressed file was taken for empty, or for one bad record](bugs/input/zeroed-compressed-file-is-skipped.md)
 
 ## Bugs: [Whether a job goes on](bugs/job-fate/README.md)

@@ -2,17 +2,17 @@
 
 Date: 2027-01-09. Status: standing.
 
-356f5e24 and 2b830374 ran in turn, three times each, on an otherwise idle machine of 32 cores. Each run had a new cluster of three controllers and four workers of four threads. The store was a directory on the same disk.
+356f5e24 and 6223eb88 ran in turn, three times each, on an otherwise idle machine of 32 cores. Each run had a new cluster of three controllers and four workers of four threads. The store was a directory on the same disk.
 The table has medians, with ranges in brackets.
 
-| | 356f5e24 | 2b830374 |
+| | 356f5e24 | 6223eb88 |
 |---|--:|--:|
-| PageRank, seconds | 12.8 (12.2 to 14.9) | 12.1 (11.4 to 12.3) |
-| PageRank again with `--store`, on the now warm cluster | 9.6 (9.3 to 9.9) | 9.7 (9.4 to 9.8) |
-| One update of `counters`, ms | 22.5 (21.8 to 24.6) | 24.0 (23.6 to 25.2) |
-| The same with `--store` | 23.1 (22.4 to 24.7) | **35.8** (35.0 to 37.4) |
+| PageRank, seconds | 12.7 (12.5 to 15.1) | 13.5 (13.3 to 14.0) |
+| PageRank again with `--store`, on the now warm cluster | 10.8 (9.9 to 11.3) | 10.6 (10.4 to 11.1) |
+| One update of `counters`, ms | 23.2 (21.5 to 25.6) | 24.9 (24.5 to 26.9) |
+| The same with `--store` | 24.0 (22.2 to 24.8) | **39.6** (38.8 to 40.8) |
 
-Only an update with a store is measurably slower, since it now waits for the store. A remote store will add more; that was not measured. An earlier comparison, of d0e15d00 and from a Java client, gave 54 ms against 33.
+Only an update with a store is measurably slower, since it now waits for the store. A remote store will add more; that was not measured. Earlier comparisons gave 36 ms against 23 for 2b830374, and 54 against 33 for d0e15d00, from a Java client.
 
 PageRank read the output of `generate graph --shape sites --links 200M --ids urls --rows --output-format parquet`, ran 30 rounds, saved every five and wrote Parquet. An update's time is the median of 200 in a row from one Python client, after 50 to warm up.
 

@@ -1,15 +1,18 @@
 """For cases that work in their scratch directory with a cluster named "cluster", and pass a scenario to finish."""
+
 import json
 import os
 import random
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 import tempfile
 import time
 
 PACKAGE = os.path.abspath(sys.argv[1])
+PACKAGE = PACKAGE if os.path.isdir(PACKAGE) else os.path.dirname(PACKAGE)
 os.makedirs(sys.argv[2], exist_ok=True)
 WORK = tempfile.mkdtemp(dir=os.path.abspath(sys.argv[2]))
 os.chdir(WORK)
@@ -22,10 +25,9 @@ class SetUpFailed(Exception):
     pass
 
 
-def start(*arguments, log="log"):
+def start(*arguments, log="log", prefix=()):
     file = open(log, "a")
-    started.append(subprocess.Popen([package + "/tessera", *arguments], stdout=file, stderr=file,
-                                    stdin=subprocess.DEVNULL, start_new_session=True))
+    started.append(subprocess.Popen([*prefix, package + "/tessera", *arguments], stdout=file, stderr=file, stdin=subprocess.DEVNULL, start_new_session=True))
     return started[-1]
 
 
@@ -54,17 +56,34 @@ def must(reply):
     return reply.stdout.strip()
 
 
+def free_ports():
+    while True:
+        port = random.randrange(12000, 28000, 50)
+        if all(is_free(port + n) for n in range(50)):
+            return port
+
+
+def is_free(port):
+    with socket.socket() as probe:
+        try:
+            probe.bind(("127.0.0.1", port))
+            return True
+        except OSError:
+            return False
+
+
 def init(controllers=1, *options):
-    port = random.randrange(12000, 28000, 40)
-    must(tessera("cluster", "init", "cluster", *options, "--controllers",
-                 ",".join(f"127.0.0.1:{port + 10 * n}" for n in range(controllers))))
+    port = free_ports()
+    must(tessera("cluster", "init", "cluster", *options, "--controllers", ",".join(f"127.0.0.1:{port + 10 * n}" for n in range(controllers))))
 
 
-def up(*names, cluster="cluster"):
+def up(*names, cluster="cluster", prefix=()):
     """Starts controllers c0, c1, ... and workers w0, w1, ..."""
     for name in names:
-        role = ["controller", "--id", name[1:]] if name[0] == "c" else ["worker", "--name", name, "--threads", "1"]
-        nodes[name] = start(*role, "--cluster", cluster, "--state", name, log=name + ".log")
+        role = ["worker", "--name", name, "--threads", "1"]
+        if name[0] == "c":
+            role = ["controller", "--id", name[1:], "--dashboard", "127.0.0.1:0"]
+        nodes[name] = start(*role, "--cluster", cluster, "--state", name, log=name + ".log", prefix=prefix)
 
 
 def kill(*names):

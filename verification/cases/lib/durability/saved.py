@@ -7,7 +7,7 @@ import shutil
 import signal
 import ssl
 
-from lib.durability.scenarios import ask, await_workers, init, kill, must, nodes, require, status, tessera, up
+from lib.scenarios import ask, await_workers, init, kill, must, nodes, require, status, tessera, up
 
 
 def start_cluster(controllers, workers, *options):

@@ -1,6 +1,6 @@
 """Runs small jobs, and compares the ids in their outputs with the right ones."""
 
-from lib.inputs.rig import ROOT, finish, start_cluster
+from lib.frames.rig import ROOT, finish, start_cluster
 import tessera
 
 cluster = start_cluster()
