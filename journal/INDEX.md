@@ -517,6 +517,7 @@ This page is written by journal/make-index.
 - [A condition on a new field of the links dropped the pages of older files](bugs/input/condition-on-links-drops-pages-of-older-files.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](bugs/input/crc-file-is-ignored-for-zstd.md)
 - [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
+- [A date with a zone or a weekday was ordered as prose](bugs/input/date-with-a-zone-or-weekday-is-ordered-as-prose.md)
 - [Days of changes added up if their names did not end in the date](bugs/input/dated-changes-add-up.md)
 - [A day that was a table lacked its directory's column](bugs/input/day-that-is-a-table-lacks-its-directorys-column.md)
 - [Days of changes added up if one was a table](bugs/input/days-that-are-tables-add-up.md)
@@ -645,6 +646,7 @@ This page is written by journal/make-index.
 - [A staging directory gave a frame columns](bugs/input/staging-directory-gives-a-frame-columns.md)
 - [A store's failure at submission was reported as bad input](bugs/input/store-outage-at-submit-is-bad-input.md)
 - [A table that had moved to Iceberg was read by its old Delta log](bugs/input/table-moved-to-iceberg-is-read-as-old-delta.md)
+- [Tables of one day are refused as changes](bugs/input/tables-of-one-day-are-refused-as-changes.md)
 - [A test of a null list kept the record](bugs/input/test-of-a-null-list-keeps-the-record.md)
 - [Text that mentioned a month could not be compared with a date](bugs/input/text-with-a-month-cannot-be-tested-for-equality.md)
 - [Tab-separated files were split at spaces](bugs/input/tsv-empty-field-shifts-columns.md)
@@ -895,6 +897,7 @@ This page is written by journal/make-index.
 - [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)
 - [An emptied store stopped an upgraded job](bugs/stores/emptied-store-stops-an-upgraded-job.md)
 - [An erased store stayed "current"](bugs/stores/erased-store-stays-current.md)
+- [A store that came and went cost a batch job its checkpoint](bugs/stores/flapping-store-costs-a-batch-checkpoint.md)
 - [A checkpoint on HDFS was saved with one copy](bugs/stores/hdfs-checkpoint-is-saved-with-one-copy.md)
 - [HDFS confirmed backups and updates with two copies](bugs/stores/hdfs-confirms-two-copies.md)
 - [One file under two names counted twice](bugs/stores/hdfs-file-under-two-names-counts-twice.md)

@@ -6,6 +6,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 
 ## Other leads
 
+- **Seen:** `chains_with_a_store` [failed once](../verification/faults/results/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
 - **Seen once each:** redirects under the header `path,target,user` were not applied; with text ids, a header that was repeated later in a CSV became a link; Spark's dense vectors in JSON were refused; under notice, `graph export` waited 25 s for one partition.
 - By reading: `--latest-by` takes `inf` and `Nan` in a column of words for numbers. A backup cannot finish if a worker misses its directory and then dies. Updates do not wait while a lost jar is saved again.
 - By reading: a worker that wakes from a pause may exit with 0 on a verdict that is older than 3 s. That loses no more than an exit before the pause would have. A writer may put a spare copy on a worker outside its job whose drain has just returned; its own copy remains. A checkpoint that builds on the files of a refused one does not check those against [excused workers](bugs/copies/restore-is-confirmed-onto-workers-that-have-left.md).

@@ -1,6 +1,6 @@
 # With every disk full, a job that could not load kept starting its wait again
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed in part.
 
 **Found by** the fault check's scenario `full_disks_under_input`, which gives such a job 180 s to fail. It was still trying then, after some 40 attempts. 0.2.0 does the same.
 
@@ -9,3 +9,5 @@ Date: 2027-01-09. Status: fixed.
 **Fix.** Part of a load between two faults of disks is no progress. A job still tries every disk before it fails.
 
 **Test.** `LocalFilesTest.fewSplitsThatFitWithoutADiskDoNotProlongTheWaitForFullOnes`, which was seen to fail without the fix. The scenario is unchanged. **Affected:** no result.
+
+**What remains.** The scenario held once after the fix, and [failed with another seed](../../../verification/faults/results/d27a8df6.md#runs). The job tried every 10 s, named the full disks, and had not given up at 180 s. The cause was not looked for.

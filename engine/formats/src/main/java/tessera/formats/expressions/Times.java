@@ -34,11 +34,12 @@ public final class Times {
 
   private static final Pattern OUT_OF_ORDER =
       Pattern.compile(
-          "(?i)^\\s*\\d\\d?([-/])\\d\\d?\\1\\d\\d|^\\s*\\d\\d?\\.\\d\\d?\\.(19|20)\\d\\d\\b|\\d ?[ap]m\\b"
+          "(?i)^\\s*\\d\\d?([-/])\\d\\d?\\1\\d\\d|^\\s*(\\p{L}+[.,]? +)?\\d\\d?\\.\\d\\d?\\.(19|20)\\d\\d\\b|\\d ?[ap]m\\b"
               + "|\\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)(uary|ruary|ch|il|e|y|ust|t|tember|ober|ember)?[-/., ]+\\d");
   private static final Pattern ZONE = Pattern.compile("(?<=:\\d\\d)[.,\\d]* ?(Z\\b|[-+A-Z].*)");
 
   private static final Pattern TIME_OF_DAY = Pattern.compile("(?i)\\d(:\\d\\d| ?[ap]m\\b)");
+  private static final Pattern YEAR = Pattern.compile("\\b(19|20)\\d\\d\\b");
   private static final Pattern WORD = Pattern.compile("\\p{L}+");
   private static final Pattern WORD_OF_DATE =
       Pattern.compile(
@@ -138,11 +139,12 @@ public final class Times {
             && !areDaysApart(text, time));
   }
 
-  /** Any words may follow a time of day, since they may name its zone. */
+  /** Any words may follow a time of day or stand beside a year, as a zone or a weekday does. */
   private static boolean isProse(String text) {
-    return WORD.matcher(TIME_OF_DAY.split(text, 2)[0])
-        .results()
-        .anyMatch(word -> !WORD_OF_DATE.matcher(word.group()).matches());
+    return !YEAR.matcher(text).find()
+        && WORD.matcher(TIME_OF_DAY.split(text, 2)[0])
+            .results()
+            .anyMatch(word -> !WORD_OF_DATE.matcher(word.group()).matches());
   }
 
   /**
