@@ -52,17 +52,25 @@ public record GraphInput(
    *     paths win
    * @param removed a file of ids that then lose their edges, and stay vertices only as targets
    * @param since a snapshot of the table that is the one path. Only rows that came after it count
+   * @param batchBy the value of {@code --batch-by}, which cuts each path into batches
    */
-  public record Changes(List<String> paths, Optional<String> removed, Optional<Long> since) {
+  public record Changes(
+      List<String> paths,
+      Optional<String> removed,
+      Optional<Long> since,
+      Optional<String> batchBy) {
     public Changes {
       if (since.isPresent() && paths.size() != 1) {
         throw new BadInputException("--changes-since needs one --changes, which is the table");
+      }
+      if (batchBy.isPresent() && paths.isEmpty()) {
+        throw new BadInputException("--batch-by does not apply without --changes");
       }
     }
 
     /** With all the rows of each path. */
     public Changes(List<String> paths, Optional<String> removed) {
-      this(paths, removed, Optional.empty());
+      this(paths, removed, Optional.empty(), Optional.empty());
     }
 
     public static final Changes NONE = new Changes(List.of(), Optional.empty());
@@ -76,12 +84,16 @@ public record GraphInput(
       options.describe(
           "--changes-since",
           "Takes only the rows that the table of --changes gained after this snapshot.");
+      options.describe(
+          "--batch-by",
+          "KEY[,KEY]: in --changes, later directories KEY=value replace earlier ones. Or day, name or none.");
       return new Changes(
           options.optionalLocations("--changes"),
           options.optionalLocation("--removed"),
           AddedOptions.among(options)
               .optionalText("--changes-since")
-              .map(_ -> options.integer("--changes-since", 0, Long.MAX_VALUE, 0)));
+              .map(_ -> options.integer("--changes-since", 0, Long.MAX_VALUE, 0)),
+          AddedOptions.among(options).optionalText("--batch-by"));
     }
 
     /** The paths and the file. */

@@ -21,6 +21,7 @@ class GraphInputTest {
         "--redirects=r",
         "--comment=%",
         "--separator=;",
+        "--batch-by=day",
         "--changes-since=3"
       })
   void optionThatEarlierReleasesLeftToTheJobDoesNotChangeTheirGraph(String own) {

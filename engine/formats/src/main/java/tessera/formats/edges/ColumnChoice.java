@@ -147,7 +147,7 @@ record ColumnChoice(
   int filtered(String column) {
     LinkRules.Reading reading = options.links().reading();
     String option =
-        reading.latestBy().equals(Optional.of(column))
+        reading.latestBy().stream().flatMap(by -> by.columns()).anyMatch(column::equals)
             ? "--latest-by"
             : reading.columns().contains(column) ? "--where" : "--skip-if";
     return schema.resolve(option, column);

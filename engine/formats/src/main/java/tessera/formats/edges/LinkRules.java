@@ -20,14 +20,15 @@ public record LinkRules(Reading reading, Shaping shaping) {
   public record Reading(
       Optional<Expression> where,
       boolean normalize,
-      Optional<String> latestBy,
+      Optional<Expression> latestBy,
       Optional<String> redirects) {
     public static final Reading NONE =
         new Reading(Optional.empty(), false, Optional.empty(), Optional.empty());
 
     /** The columns that they read. */
     public List<String> columns() {
-      return Stream.concat(where.stream().flatMap(Expression::columns), latestBy.stream())
+      return Stream.concat(where.stream(), latestBy.stream())
+          .flatMap(Expression::columns)
           .distinct()
           .toList();
     }
@@ -81,7 +82,7 @@ public record LinkRules(Reading reading, Shaping shaping) {
         new Reading(
             options.optionalText("--where").map(text -> Expression.condition("--where", text)),
             options.flag("--normalize"),
-            options.optionalText("--latest-by"),
+            options.optionalText("--latest-by").map(text -> new Expression.Name(text, 1)),
             options.optionalLocation("--redirects")),
         new Shaping(
             false,

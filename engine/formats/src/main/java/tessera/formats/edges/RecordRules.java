@@ -61,11 +61,11 @@ final class RecordRules {
         ofLink.add(Term.of(condition, this::column));
       }
     }
-    if (rules.latestBy().filter(this::isInList).isPresent()) {
+    if (rules.latestBy().stream().flatMap(Expression::columns).anyMatch(this::isInList)) {
       throw new BadInputException(
           schema.location() + ": --latest-by needs one value for each record, and not a list");
     }
-    version = rules.latestBy().map(this::column).orElse(_ -> null);
+    version = rules.latestBy().map(by -> Term.of(by, this::column)).orElse(_ -> null);
   }
 
   boolean keepsRecord(RecordBatch records, int record) {
