@@ -6,6 +6,8 @@ import static tessera.cli.Command.eventually;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -227,6 +229,25 @@ class RecoveryIT {
     Files.delete(bait);
     finishesUndisturbed(Work.PAGERANK, run);
     assertThat(cluster.leader().id()).isNotEqualTo(leader.id());
+  }
+
+  /** The job is held in its load, where it has no events, so only its clock can know that time. */
+  @Test
+  void aJobsSecondsAreThoseOfTheWallClockThroughAKilledLeader() throws Exception {
+    Instant before = Instant.now();
+    Command run = start(Work.PAGERANK, "declare", 3);
+    run.awaitTrap(bait);
+    Instant held = Instant.now();
+    eventually().until(() -> Duration.between(held, Instant.now()).toSeconds() >= 8);
+    TestCluster.kill(cluster.leader().pid());
+    Files.delete(bait);
+    finishesUndisturbed(Work.PAGERANK, run);
+
+    Instant written = Files.getLastModifiedTime(work.resolve(name + "/_SUCCESS")).toInstant();
+    assertThat(Results.events(events).getLast().get("seconds").asDouble())
+        .isBetween(
+            Duration.between(held, written).toMillis() / 1e3 - 0.1,
+            Duration.between(before, Instant.now()).toMillis() / 1e3);
   }
 
   @Test

@@ -221,11 +221,7 @@ class CostOfFaultsTest {
 
     await(() -> job.state() == JobState.DONE);
 
-    Map<String, Double> phases = new LinkedHashMap<>();
-    Pattern.compile("\"(\\w+)\":([0-9.]+)")
-        .matcher(job.events().getLast().get("phases").orElseThrow())
-        .results()
-        .forEach(each -> phases.put(each.group(1), Double.parseDouble(each.group(2))));
+    Map<String, Double> phases = phasesOf(job);
     assertThat(phases.values().stream().mapToDouble(seconds -> seconds).sum())
         .isCloseTo(numbers(job, "done", "seconds").getFirst(), within(0.001));
     assertThat(phases.get("rounds"))
@@ -235,6 +231,69 @@ class CostOfFaultsTest {
     assertThat(phases.get("moves")).isPositive();
     assertThat(phases.get("recovery")).isPositive();
     assertThat(phases.get("publish")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 15})
+  void clockKeepsTheTimeSinceTheLastEventThroughANewLeader(int leaderlessSeconds) {
+    Submission job =
+        submit(
+            1,
+            List.of(),
+            (tables, _) -> {
+              var work =
+                  tables.kernel(
+                      "work",
+                      partition -> IntStream.range(0, 4).forEach(_ -> takeASecond(partition)));
+              return controller -> controller.round(work);
+            });
+    long submitted = world.eventQueue().now();
+    Machine controller = cluster.controllers().getFirst();
+    for (int leader = 0; leader < 3; leader++) {
+      await(() -> job.state() == JobState.RUNNING);
+      world.eventQueue().runFor(3 * SECOND);
+      controller.kill();
+      world.eventQueue().runFor(leaderlessSeconds * SECOND);
+      cluster.start(controller);
+      int recoveries = leader + 1;
+      await(() -> numbers(job, "recovery", "at").size() == recoveries);
+    }
+
+    await(() -> job.state() == JobState.DONE);
+
+    double seconds = (world.eventQueue().now() - submitted) / (double) SECOND;
+    assertThat(numbers(job, "done", "seconds").getFirst()).isCloseTo(seconds, within(0.5));
+    assertThat(phasesOf(job).get("rounds")).isCloseTo(3 * 3 + 4, within(1.5));
+    assertThat(phasesOf(job).get("recovery")).isGreaterThan(3 * leaderlessSeconds);
+  }
+
+  @Test
+  void recoveryThatWasShownIsNotReportedAgainByTheNextLeader() {
+    Submission job = run(10);
+    Machine controller = cluster.controllers().getFirst();
+    awaitRound(job, 11);
+    controller.kill();
+    world.eventQueue().runFor(20 * SECOND);
+    cluster.start(controller);
+    await(() -> !numbers(job, "recovery", "at").isEmpty());
+
+    controller.kill();
+    cluster.start(controller);
+
+    await(() -> job.state() == JobState.DONE);
+    assertThat(numbers(job, "recovery", "lost_seconds"))
+        .satisfiesExactly(
+            first -> assertThat(first).isBetween(20.0, 26.0),
+            second -> assertThat(second).isLessThan(6));
+  }
+
+  private static Map<String, Double> phasesOf(Submission job) {
+    Map<String, Double> phases = new LinkedHashMap<>();
+    Pattern.compile("\"(\\w+)\":([0-9.]+)")
+        .matcher(job.events().getLast().get("phases").orElseThrow())
+        .results()
+        .forEach(each -> phases.put(each.group(1), Double.parseDouble(each.group(2))));
+    return phases;
   }
 
   @Test

@@ -103,6 +103,29 @@ class LoadFaultsTest {
   }
 
   @Test
+  void loadThatANewLeaderFinishesKeepsItsEarlierTime() {
+    SingleJobRun.Ending ending =
+        run(
+            "",
+            WORKERS,
+            1,
+            cluster -> {
+              Machine leader = cluster.controllers().getFirst();
+              world
+                  .eventQueue()
+                  .after(
+                      4 * SECOND,
+                      () -> {
+                        leader.kill();
+                        cluster.start(leader);
+                      });
+            });
+
+    assertThat(ending.events()).anyMatch(event -> event.kind().equals("recovery"));
+    assertThat(Double.parseDouble(loadedIn(ending).get("seconds").orElseThrow())).isGreaterThan(4);
+  }
+
+  @Test
   void readingThatSurvivorsKeepIsNotLostTime() {
     SingleJobRun.Ending ending =
         run(

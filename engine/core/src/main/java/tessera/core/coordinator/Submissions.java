@@ -352,7 +352,7 @@ final class Submissions {
                 .filter(old -> old.earlier().length > 0)
                 .map(old -> old.withEarlier(EarlierInput.resumed(old.earlier())))
                 .ifPresent(next -> metadata.inputs.set(next, changes));
-            metadata.events.restartClock();
+            metadata.events.restartClock(changes);
             term.write(changes, () -> start(metadata, "it was resumed", client));
           };
       admit(
@@ -537,6 +537,7 @@ final class Submissions {
     restored.ifPresent(saved -> saved.state.accept(metadata, changes));
     pinTables(admitted.tables(), metadata, changes);
     admitted.kept().forEach(need -> catalog.keptInputs.pin(need, metadata, changes));
+    metadata.events.flush(changes);
     unlisted.add(metadata);
     List<JobRun> forgotten = retention.displacedBy(submitted.spec().name());
 

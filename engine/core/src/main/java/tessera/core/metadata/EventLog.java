@@ -48,9 +48,12 @@ public final class EventLog {
   private final Set<Long> unwritten = new TreeSet<>();
   private final Map<String, Status.EventCount> counts = new TreeMap<>();
   private final Consumer<Event> listener;
-  private long originNanos;
+  private final JobClock clock;
   private long uncountedMillis;
   private int lastPageChars;
+
+  /** The serials of the events that are not shown until their writes are done. */
+  private final Set<Long> withheld = new TreeSet<>();
 
   EventLog(Term term, Scheduler scheduler, String prefix, Consumer<Event> listener) {
     this.listener = listener;
@@ -64,17 +67,22 @@ public final class EventLog {
       written = Math.max(written, page.getValue().writtenUnixMillis);
     }
     pages.values().forEach(page -> page.forEach(this::count));
-    restartClock();
+    clock = new JobClock(term, scheduler, "clock-of-" + prefix, lastEventNanos());
     uncountedMillis = written == 0 ? 0 : Math.max(0, scheduler.unixMillis() - written);
     phases = new Phases(term, "phases-of-" + prefix, this::elapsedNanos);
   }
 
   /** Lets the job's age go on from its last event, so that the time since then does not count. */
-  public void restartClock() {
+  public void restartClock(Term.Changes changes) {
+    clock.set(lastEventNanos());
+    clock.flush(changes);
+    forgetOutages();
+  }
+
+  private long lastEventNanos() {
     double seconds =
         last(_ -> true).flatMap(event -> event.get("at")).map(Double::parseDouble).orElse(0.0);
-    originNanos = scheduler.nowNanos() - (long) (seconds * 1e9);
-    forgetOutages();
+    return (long) (seconds * 1e9);
   }
 
   /** The time between leaders since the job last ran, by their machines' clocks. */
@@ -96,14 +104,9 @@ public final class EventLog {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Adds time that no leader was there to count. */
-  public void advanceClock(long nanos) {
-    originNanos -= nanos;
-  }
-
   /** The job's age, without the time until a resume. */
   public long elapsedNanos() {
-    return scheduler.nowNanos() - originNanos;
+    return clock.nanos();
   }
 
   public void add(String kind, Event.Field... fields) {
@@ -132,6 +135,17 @@ public final class EventLog {
     }
   }
 
+  /**
+   * Adds an event that clients see only once it is recorded. Otherwise it could go with this
+   * leader, and they would be told the same again by the next.
+   */
+  public void record(String kind, List<Event.Field> fields) {
+    add(kind, fields);
+    long serial = pages.lastEntry().getValue().getLast().serial();
+    withheld.add(serial);
+    term.write(flush(new Term.Changes()), () -> withheld.remove(serial));
+  }
+
   /** Keeps only the latest routine events. The rarer ones stay. */
   public void trim() {
     while (pages.size() > TRIMMED_PAGES) {
@@ -148,6 +162,7 @@ public final class EventLog {
         .filter(page -> !page.isEmpty() && page.getLast().serial() > serial)
         .flatMap(List::stream)
         .filter(event -> event.serial() > serial)
+        .takeWhile(event -> !withheld.contains(event.serial()))
         .limit(MAX_PER_ANSWER)
         .toList();
   }
@@ -165,7 +180,7 @@ public final class EventLog {
   }
 
   public boolean hasUnwritten() {
-    return !unwritten.isEmpty();
+    return !unwritten.isEmpty() || phases.hasChanged();
   }
 
   /** Adds to a write the pages that have changed. */
@@ -181,6 +196,7 @@ public final class EventLog {
     }
     unwritten.clear();
     phases.flush(changes);
+    clock.flush(changes);
     return changes;
   }
 
@@ -188,6 +204,7 @@ public final class EventLog {
     unwritten.addAll(pages.keySet());
     pages.clear();
     phases.erase(changes);
+    clock.erase(changes);
     flush(changes);
   }
 

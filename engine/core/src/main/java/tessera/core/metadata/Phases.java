@@ -34,7 +34,12 @@ public final class Phases {
   private final MetadataEntry<Sums> entry;
   private final LongSupplier ageNanos;
   private final Map<Phase, Long> nanos = new EnumMap<>(Phase.class);
+  private final Phase inheritedPhase;
   private Phase present;
+
+  /** The time since the inherited phase began, of which some may have had no leader. */
+  private long inheritedNanos;
+
   private boolean changed;
 
   Phases(Term term, String key, LongSupplier ageNanos) {
@@ -43,6 +48,8 @@ public final class Phases {
     Sums inherited = entry.get().orElse(new Sums(Map.of(), Phase.WAITING));
     nanos.putAll(inherited.nanos);
     present = inherited.present;
+    inheritedPhase = present;
+    inheritedNanos = uncountedNanos();
   }
 
   /** The job is in this phase from now on. */
@@ -54,6 +61,16 @@ public final class Phases {
     }
   }
 
+  /** Counts time without a leader as recovery, and not as the phase that it interrupted. */
+  public void countAsRecovery(long leaderlessNanos) {
+    charge();
+    long moved = Math.min(leaderlessNanos, inheritedNanos);
+    inheritedNanos -= moved;
+    nanos.merge(inheritedPhase, -moved, Long::sum);
+    nanos.merge(Phase.RECOVERY, moved, Long::sum);
+    changed |= moved > 0;
+  }
+
   /** How long the job has done anything but wait. */
   public long activeNanos() {
     charge();
@@ -61,8 +78,12 @@ public final class Phases {
   }
 
   private void charge() {
+    nanos.merge(present, uncountedNanos(), Long::sum);
+  }
+
+  private long uncountedNanos() {
     long counted = nanos.values().stream().mapToLong(each -> each).sum();
-    nanos.merge(present, Math.max(0, ageNanos.getAsLong() - counted), Long::sum);
+    return Math.max(0, ageNanos.getAsLong() - counted);
   }
 
   /** An object of each phase's seconds, which add up to the job's age. */
@@ -77,6 +98,10 @@ public final class Phases {
             .map(field -> "\"" + field.name() + "\":" + field.value())
             .collect(Collectors.joining(",", "{", "}"));
     return new Field("phases", members, /* text= */ false);
+  }
+
+  boolean hasChanged() {
+    return changed;
   }
 
   /** Adds the sums to a write, if the phase has changed since the last. */

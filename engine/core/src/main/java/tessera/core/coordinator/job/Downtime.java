@@ -95,9 +95,11 @@ final class Downtime {
 
   /** Rounds can run again. Emits an event with the length of the interruption. */
   void ended(String slowestWorker) {
+    long leaderless = interruption == null ? 0 : countTimeWithoutALeader();
+    metadata.events.forgetOutages();
     if (interruption != null) {
       long round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
-      long nanos = scheduler.nowNanos() - interruption.sinceNanos + countTimeWithoutALeader();
+      long nanos = scheduler.nowNanos() - interruption.sinceNanos + leaderless;
       List<Field> fields = new ArrayList<>();
       fields.add(Field.of("from_round", round));
       fields.add(Field.seconds("seconds", nanos));
@@ -109,11 +111,12 @@ final class Downtime {
         fields.add(
             Field.seconds("lost_seconds", metadata.job().serves() ? nanos : lostNanos(round)));
       }
-      metadata.events.add(
-          interruption.fault ? "recovery" : "moved",
-          EventFields.withSlowest(fields, slowestWorker));
+      if (interruption.fault) {
+        metadata.events.record("recovery", EventFields.withSlowest(fields, slowestWorker));
+      } else {
+        metadata.events.add("moved", EventFields.withSlowest(fields, slowestWorker));
+      }
     }
-    metadata.events.forgetOutages();
     interruption = null;
     inFirstLoad = false;
   }
@@ -124,7 +127,7 @@ final class Downtime {
         metadata.events.last(each -> roundOf(each) >= 0).map(Event::serial).orElse(metadata.id);
     long nanos = leaderlessNanos.applyAsLong(Term.of(lastRan));
     leaderlessNanos = _ -> 0;
-    metadata.events.advanceClock(nanos);
+    metadata.events.phases.countAsRecovery(nanos);
     load.lose(nanos);
     return nanos;
   }
