@@ -16,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -61,6 +62,7 @@ final class RowRun {
   private @Nullable JobResult result;
   private String refusal = "";
   private boolean checked = true;
+  private boolean skipsChecks;
 
   RowRun(Saving saving) {
     this.saving = saving;
@@ -79,9 +81,23 @@ final class RowRun {
   }
 
   private void take(Step step) throws IOException {
+    if (skipsChecks && Set.of("graph", "ids", "values", "lines").contains(step.verb())) {
+      return;
+    }
     switch (step.verb()) {
       case "file" -> write(step, saving);
       case "bytes" -> write(step, Saving.AS_WRITTEN);
+      case "wat" ->
+          files.put(
+              step.rest(),
+              step.below().stream().map(RowRun::watRecord).collect(joining()).getBytes(UTF_8));
+      case "unless-refused" -> {
+        if (result == null) {
+          checkWords(refusal, step);
+          checked = true;
+          skipsChecks = true;
+        }
+      }
       case "copy" -> {
         List<String> names = words(step.rest());
         copy(InputTablesTest.TABLES.resolve("files").resolve(names.getFirst()), names.getLast());
@@ -105,11 +121,11 @@ final class RowRun {
                   new String(text(step.rest(), step.below()), UTF_8).lines().toList());
       case "centroid" ->
           assertThat(floatsOf(done().file("centroids.fvecs"))).isEqualTo(step.rest());
-      case "note" -> assertThat(String.join("\n", done().notes())).contains(words(step.rest()));
+      case "note" -> checkWords(String.join("\n", done().notes()), step);
       case "refused" -> {
         checked = true;
         assertThat(result == null ? null : result.lines()).as("the job's output").isNull();
-        assertThat(refusal).contains(words(step.rest()));
+        checkWords(refusal, step);
       }
       default -> runJob(step);
     }
@@ -118,6 +134,7 @@ final class RowRun {
   private void runJob(Step step) {
     assertThat(checked).as("the job before was checked").isTrue();
     checked = false;
+    skipsChecks = false;
     Supplier<Job> job = requireNonNull(JOBS.get(step.verb()), "unknown verb");
     JobTester tester = new JobTester().crashRuns(0).workers(2).partitions(2);
     files.forEach(tester::file);
@@ -135,6 +152,16 @@ final class RowRun {
       throw new AssertionError("the job was refused: " + refusal);
     }
     return result;
+  }
+
+  private static void checkWords(String message, Step step) {
+    for (String word : words(step.rest())) {
+      if (word.startsWith("!")) {
+        assertThat(message).doesNotContain(word.substring(1));
+      } else {
+        assertThat(message).contains(word);
+      }
+    }
   }
 
   private void checkValues(Step step) {
@@ -181,15 +208,29 @@ final class RowRun {
   }
 
   private static byte[] compressed(String name, byte[] content) throws IOException {
-    if (!name.endsWith(".gz") && !name.endsWith(".zst")) {
+    if (!name.matches(".*\\.(gz|gzip|zst)")) {
       return content;
     }
-    Compression compression = name.endsWith(".gz") ? Compression.GZIP : Compression.ZSTD;
+    Compression compression = name.endsWith(".zst") ? Compression.ZSTD : Compression.GZIP;
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     try (OutputStream out = Storage.output().compress(compression, file)) {
       out.write(content);
     }
     return file.toByteArray();
+  }
+
+  private static String watRecord(String urlAndHtml) {
+    String json =
+        """
+        {"Envelope":{"WARC-Header-Metadata":{"WARC-Type":"response","WARC-Target-URI":"%s"},\
+        "Payload-Metadata":{"HTTP-Response-Metadata":{"Response-Message":{"Status":"200"},\
+        "HTML-Metadata":%s}}}}"""
+            .formatted((Object[]) urlAndHtml.split(" ", 2));
+    return "WARC/1.0\r\nWARC-Type: metadata\r\nContent-Type: application/json\r\nContent-Length: "
+        + json.getBytes(UTF_8).length
+        + "\r\n\r\n"
+        + json
+        + "\r\n\r\n";
   }
 
   private void copy(Path source, String name) throws IOException {
