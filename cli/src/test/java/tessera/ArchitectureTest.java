@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.client.Client;
 import tessera.client.JobHandle;
 import tessera.client.JobRequest;
@@ -144,9 +145,10 @@ class ArchitectureTest {
         .check(PRODUCT);
   }
 
-  @Test
-  void theCoresPackagesHaveNoCycle() {
-    slices().matching("tessera.core.(*)..").should().beFreeOfCycles().check(PRODUCT);
+  @ParameterizedTest
+  @ValueSource(strings = {"core", "graph", "cli"})
+  void packagesHaveNoCycle(String module) {
+    slices().matching("tessera." + module + ".(*)..").should().beFreeOfCycles().check(PRODUCT);
   }
 
   @Test

@@ -10,7 +10,7 @@ import tessera.net.cluster.DurableFiles;
 import tessera.server.WorkerProcess;
 
 /** How many workers a local cluster has, and how many threads each. */
-record ClusterSize(int workers, int threads) {
+public record ClusterSize(int workers, int threads) {
   private static final String FILE = "size.properties";
 
   /** Three workers are the fewest whose checkpoints survive two lost disks. */
@@ -19,7 +19,7 @@ record ClusterSize(int workers, int threads) {
   /** Each is a JVM. More is a slip of the keyboard, which would bring the machine down. */
   private static final int MOST_WORKERS = 1000;
 
-  ClusterSize {
+  public ClusterSize {
     if (workers < 1 || workers > MOST_WORKERS) {
       throw new BadInputException(
           "a cluster on one machine has 1 to " + MOST_WORKERS + " workers, not " + workers);
@@ -36,7 +36,7 @@ record ClusterSize(int workers, int threads) {
     return new ClusterSize(count, threads > 0 ? threads : Math.max(1, cores / count));
   }
 
-  static Optional<ClusterSize> read(Path cluster) throws IOException {
+  public static Optional<ClusterSize> read(Path cluster) throws IOException {
     Path file = cluster.resolve(FILE);
     if (!Files.exists(file)) {
       return Optional.empty();

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
  * <p>Each creates a file named by its pid, and keeps it locked while it runs. The system drops the
  * lock when the process dies, so a pid that was reused is never taken for ours, and never killed.
  */
-record LocalProcesses(Path cluster) {
+public record LocalProcesses(Path cluster) {
   /** Keeps this process's lock from being collected. */
   private static final List<FileLock> HELD = new ArrayList<>();
 
@@ -41,7 +41,7 @@ record LocalProcesses(Path cluster) {
     }
   }
 
-  void sign(Path state) throws IOException {
+  public void sign(Path state) throws IOException {
     Path directory = Files.createDirectories(cluster.resolve(FOLDER));
     long pid = ProcessHandle.current().pid();
     Path draft = directory.resolve(pid + ".new");

@@ -168,7 +168,7 @@ public final class ThrowawayCluster implements AutoCloseable {
   }
 
   /** What the controller does when the owner has died. */
-  static void clearAfterOwner(ClusterDirectory cluster) {
+  public static void clearAfterOwner(ClusterDirectory cluster) {
     if (Files.notExists(cluster.path().resolve(MARKER))) {
       return;
     }

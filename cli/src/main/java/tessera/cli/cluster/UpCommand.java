@@ -11,7 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
-import tessera.cli.operate.StatusJson;
+import tessera.cli.status.StatusJson;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.DurableFiles;
 import tessera.protocol.Status;

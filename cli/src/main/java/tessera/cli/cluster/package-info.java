@@ -1,4 +1,2 @@
-/**
- * The commands that are a cluster's processes, and those that start and stop them on one machine.
- */
+/** The commands that make a cluster, and those that start and stop it on one machine. */
 package tessera.cli.cluster;

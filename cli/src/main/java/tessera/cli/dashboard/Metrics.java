@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import tessera.cli.command.Json;
-import tessera.cli.operate.StatusJson;
+import tessera.cli.status.StatusJson;
 import tessera.protocol.Event;
 import tessera.protocol.Identity;
 import tessera.protocol.JobState;

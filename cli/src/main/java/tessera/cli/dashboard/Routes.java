@@ -10,7 +10,7 @@ import java.util.Optional;
 import tessera.api.BadInputException;
 import tessera.cli.http.HttpConnection;
 import tessera.cli.http.HttpReply;
-import tessera.cli.operate.StatusJson;
+import tessera.cli.status.StatusJson;
 import tessera.client.RequestException;
 import tessera.core.task.FairQuota;
 

@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
 import tessera.cli.command.Json;
-import tessera.cli.operate.StatusJson;
+import tessera.cli.status.StatusJson;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.client.PublishedTable;

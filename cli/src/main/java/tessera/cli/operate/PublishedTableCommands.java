@@ -18,6 +18,7 @@ import tessera.api.Row;
 import tessera.cli.command.Numbers;
 import tessera.cli.command.Terminal;
 import tessera.cli.operate.TableCommand.Subcommand;
+import tessera.cli.status.StatusJson;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.client.TableSnapshot;

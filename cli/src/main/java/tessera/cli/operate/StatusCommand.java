@@ -11,6 +11,8 @@ import tessera.cli.command.Action;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Token;
+import tessera.cli.status.StatusJson;
+import tessera.cli.status.StatusText;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.ClusterDirectory;

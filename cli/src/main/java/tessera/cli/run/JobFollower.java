@@ -10,7 +10,7 @@ import java.util.function.Supplier;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.cli.command.Interruption;
-import tessera.cli.operate.StatusText;
+import tessera.cli.status.StatusText;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.net.cluster.ClusterDirectory;

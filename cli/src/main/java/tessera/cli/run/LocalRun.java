@@ -12,7 +12,7 @@ import tessera.cli.command.Action;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
 import tessera.cli.command.Interruption;
-import tessera.cli.operate.StatusJson;
+import tessera.cli.status.StatusJson;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.protocol.Event;

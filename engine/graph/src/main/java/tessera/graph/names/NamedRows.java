@@ -26,6 +26,7 @@ import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.ReadSummary;
 import tessera.graph.GraphInput;
+import tessera.graph.input.ListedIds;
 import tessera.graph.input.NameForm;
 import tessera.graph.load.FileRows;
 import tessera.graph.load.FirstPass;
@@ -37,7 +38,6 @@ import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowOutput;
 import tessera.graph.rows.RowWriter;
 import tessera.graph.rows.StoredBlock;
-import tessera.graph.values.ListedIds;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 

@@ -25,9 +25,9 @@ import tessera.formats.edges.ReadSummary;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.graph.ids.VertexLines;
+import tessera.graph.input.ListedIds;
 import tessera.graph.saved.Import;
 import tessera.graph.saved.UnwritableIds;
-import tessera.graph.values.ListedIds;
 import tessera.internal.Wtf8;
 import tessera.protocol.rows.KeyList;
 

@@ -23,11 +23,11 @@ import tessera.formats.edges.EdgeOptions;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Partitioning;
+import tessera.graph.provider.GraphProvider;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.Import;
 import tessera.graph.saved.PartFiles;
 import tessera.graph.upgrade.EarlierGraph;
-import tessera.graph.view.GraphProvider;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 

@@ -27,10 +27,10 @@ import tessera.formats.edges.NamedVertexFiles;
 import tessera.graph.GraphInput;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
+import tessera.graph.input.ListedIds;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.SavedGraph;
-import tessera.graph.values.ListedIds;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 

@@ -23,6 +23,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.VertexIds;
 import tessera.graph.VertexValues;
 import tessera.graph.ids.Bits;
+import tessera.graph.input.ListedIds;
 import tessera.graph.names.TextIds;
 import tessera.protocol.Failure;
 import tessera.protocol.Fault;

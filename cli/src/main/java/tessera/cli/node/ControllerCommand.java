@@ -1,9 +1,10 @@
-package tessera.cli.cluster;
+package tessera.cli.node;
 
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
 import tessera.cli.command.Numbers;
 import tessera.cli.dashboard.Dashboard;

@@ -1,4 +1,4 @@
-package tessera.cli.cluster;
+package tessera.cli.node;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -6,6 +6,7 @@ import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.cli.cluster.ClusterSize;
 import tessera.cli.command.Action;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.PortRange;

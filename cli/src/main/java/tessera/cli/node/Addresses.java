@@ -1,4 +1,4 @@
-package tessera.cli.cluster;
+package tessera.cli.node;
 
 import java.util.function.Function;
 import picocli.CommandLine.ITypeConverter;

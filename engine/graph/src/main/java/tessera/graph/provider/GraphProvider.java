@@ -1,4 +1,4 @@
-package tessera.graph.view;
+package tessera.graph.provider;
 
 import java.io.IOException;
 import java.util.Optional;

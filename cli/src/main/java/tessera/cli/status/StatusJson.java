@@ -1,4 +1,4 @@
-package tessera.cli.operate;
+package tessera.cli.status;
 
 import java.util.List;
 import java.util.stream.Stream;

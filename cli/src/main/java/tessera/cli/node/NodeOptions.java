@@ -1,4 +1,4 @@
-package tessera.cli.cluster;
+package tessera.cli.node;
 
 import java.io.IOException;
 import java.io.OutputStream;
@@ -6,6 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tessera.cli.cluster.LocalProcesses;
 import tessera.cli.command.ClusterOption;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.DurableFiles;

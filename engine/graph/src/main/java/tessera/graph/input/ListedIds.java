@@ -1,4 +1,4 @@
-package tessera.graph.values;
+package tessera.graph.input;
 
 import java.util.Arrays;
 import tessera.api.ByteSlice;

@@ -1,4 +1,4 @@
-package tessera.cli.operate;
+package tessera.cli.status;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -22,7 +22,7 @@ public final class StatusText {
 
   private StatusText() {}
 
-  static String of(Status status) {
+  public static String of(Status status) {
     StringJoiner text = new StringJoiner("\n\n");
     if (!StatusJson.dashboard(status).isEmpty()) {
       text.add("Dashboard: " + StatusJson.dashboard(status));
