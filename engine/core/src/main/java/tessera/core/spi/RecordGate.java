@@ -1,0 +1,53 @@
+package tessera.core.spi;
+
+/**
+ * Delays what must not happen before the cluster's {@code --store} has the controllers' records, or
+ * once another cluster has been started from them. Runs on the event loop.
+ */
+public interface RecordGate {
+  /** For a cluster without a store. */
+  RecordGate OPEN = (_, action) -> action.run();
+
+  /**
+   * What an action waits for. All wait until the store has been seen to belong to this cluster,
+   * except that the last two go on without a store that fails or is silent.
+   */
+  enum Need {
+    /** To confirm something: the store has every write that is done by now. */
+    STORED,
+
+    /**
+     * To delete what a write has given up: the same, but a store that answers and takes no more
+     * need only have the {@linkplain #expose exposed} writes. Otherwise it could stay full for
+     * good.
+     */
+    REMOVABLE,
+
+    /** For what must go on during an outage, and loses nothing if it has to be done again. */
+    STORED_UNLESS_AWAY,
+
+    /** To answer a read: the store has the exposed writes. */
+    CURRENT
+  }
+
+  /** Runs the action once the need is met, perhaps at once, and never after the term. */
+  void await(Need need, Runnable action);
+
+  /** The cluster's store, or empty. */
+  default String store() {
+    return "";
+  }
+
+  /** The writes that are done by now change which table or graph a name stands for. */
+  default void expose() {}
+
+  /** Whether the store has all that this term inherited. Until then, its files must stay as is. */
+  default boolean hasInherited() {
+    return true;
+  }
+
+  /** Why the records are not getting into the store, or empty. */
+  default String problem() {
+    return "";
+  }
+}
