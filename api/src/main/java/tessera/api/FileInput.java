@@ -67,6 +67,7 @@ public record FileInput(
 
   /** Whether a text or CSV file starts with a line of column names. */
   public enum Header {
+    /** Nothing is stated. It has none, but a first line that may be one is refused. */
     ABSENT,
     /** A text file that starts with comments is refused, unless its ids are numbers. */
     PRESENT,
@@ -75,17 +76,32 @@ public record FileInput(
     /** The last of the comments before the first record, as in SNAP's files. */
     LAST_COMMENT,
     /** Present if the first line is made of words such as {@code id} or {@code page_url}. */
-    DETECTED;
+    DETECTED,
+    /** The first line is a record, whatever it looks like. */
+    NONE;
+
+    /** Whether the first line is read as a record. */
+    public boolean isAbsent() {
+      return this == ABSENT || this == NONE;
+    }
 
     private static Header from(Options options) {
       options.describe("--header", "Each text or CSV file starts with a line of column names.");
       options.describe(
           "--header-line", "Where that line is, in text files that start with comments.");
       Header unplaced = options.flag("--header") ? PRESENT : ABSENT;
-      return options
-          .choice("--header-line", "after-comments", "last-comment")
-          .map(line -> line.equals("after-comments") ? AFTER_COMMENTS : LAST_COMMENT)
-          .orElse(unplaced);
+      Header given =
+          options
+              .choice("--header-line", "after-comments", "last-comment")
+              .map(line -> line.equals("after-comments") ? AFTER_COMMENTS : LAST_COMMENT)
+              .orElse(unplaced);
+      options.describe("--no-header", "The first line is data, whatever it looks like.");
+      if (!AddedOptions.among(options).flag("--no-header")) {
+        return given;
+      } else if (given != ABSENT) {
+        throw new BadInputException("--no-header contradicts --header and --header-line; give one");
+      }
+      return NONE;
     }
   }
 
@@ -112,8 +128,8 @@ public record FileInput(
 
   /**
    * Reads {@code --input}, which may be repeated, {@code --columns}, {@code --header}, {@code
-   * --header-line}, {@code --csv}, {@code --csv-escape}, {@code --separator}, {@code --comment} and
-   * {@code --max-bad-records}.
+   * --no-header}, {@code --header-line}, {@code --csv}, {@code --csv-escape}, {@code --separator},
+   * {@code --comment} and {@code --max-bad-records}.
    */
   public static FileInput from(Options options) {
     options.describe("--input", "A file, directory or glob. It may be repeated.");
@@ -158,7 +174,7 @@ public record FileInput(
 
   /** The same, but each file has a header. */
   public FileInput withHeader() {
-    Header its = header == Header.ABSENT ? Header.PRESENT : header;
+    Header its = header.isAbsent() ? Header.PRESENT : header;
     return new FileInput(locations, columns, its, csv, backslashEscapes, maxBadRecords, syntax);
   }
 

@@ -127,6 +127,14 @@ class OrdinaryTextTest {
   }
 
   @Test
+  void firstLineIsALinkIfThereIsSaidToBeNoHeader() throws IOException {
+    assertThat(Read.texts(file("from,to~a,b"), input("a.csv", "--no-header"), 4).lines())
+        .containsExactly("from|to|1.0", "a|b|1.0");
+    assertThatThrownBy(() -> input("a.csv", "--no-header --header"))
+        .hasMessageContaining("contradicts");
+  }
+
+  @Test
   void idsThatOnlyResembleThoseAreKept() throws IOException {
     String text = "a,[::1]~a,{0f8f-1}~a,\"[[Paris, Texas]]\"~a,\"\\N\"~a, b~\"a;b\",c;d";
     assertThat(Read.texts(file(text), input("a.csv", ""), 1000).lines())

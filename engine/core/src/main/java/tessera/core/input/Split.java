@@ -14,6 +14,7 @@ import tessera.api.FileInput;
  * @param settings how to read it. Its locations are left out, since splits are sent to workers
  * @param list a column that is a list in the input as a whole, which one file may not show; or
  *     empty
+ * @param dialect how its lines are split if it is text, once that is bound
  */
 public record Split(
     String location,
@@ -24,8 +25,9 @@ public record Split(
     List<String> hosts,
     FileInput settings,
     Optional<TablePart> part,
-    String list) {
-  /** With no list. */
+    String list,
+    Optional<Dialect> dialect) {
+  /** With no list, and not yet bound. */
   public Split(
       String location,
       long start,
@@ -35,7 +37,7 @@ public record Split(
       List<String> hosts,
       FileInput settings,
       Optional<TablePart> part) {
-    this(location, start, end, bytes, version, hosts, settings, part, "");
+    this(location, start, end, bytes, version, hosts, settings, part, "", Optional.empty());
   }
 
   /** Of a file that is no part of a table. */
@@ -61,13 +63,14 @@ public record Split(
 
   /** As it is sent to a worker. */
   Split forReader() {
-    return new Split(location, start, end, bytes, version, List.of(), settings, part, list);
+    return new Split(
+        location, start, end, bytes, version, List.of(), settings, part, list, dialect);
   }
 
   /** The same, to be read as CSV when and how another input is. */
   public Split withCsvOptionsOf(FileInput other) {
     FileInput its = settings.withSyntaxOf(other);
-    return new Split(location, start, end, bytes, version, hosts, its, part, list);
+    return new Split(location, start, end, bytes, version, hosts, its, part, list, dialect);
   }
 
   /** The same, to be read to its end however many records are bad. */
@@ -81,15 +84,20 @@ public record Split(
             settings.backslashEscapes(),
             Long.MAX_VALUE,
             settings.syntax());
-    return new Split(location, start, end, bytes, version, hosts, its, part, list);
+    return new Split(location, start, end, bytes, version, hosts, its, part, list, dialect);
+  }
+
+  public Split withDialect(Dialect bound) {
+    return new Split(
+        location, start, end, bytes, version, hosts, settings, part, list, Optional.of(bound));
   }
 
   public Split withList(String column) {
-    return new Split(location, start, end, bytes, version, hosts, settings, part, column);
+    return new Split(location, start, end, bytes, version, hosts, settings, part, column, dialect);
   }
 
   public Split withPart(Optional<TablePart> other) {
-    return new Split(location, start, end, bytes, version, hosts, settings, other, list);
+    return new Split(location, start, end, bytes, version, hosts, settings, other, list, dialect);
   }
 
   /** With the default settings. */

@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
+import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
@@ -75,7 +76,8 @@ public record EdgeSurvey(
     requireColumns(files, schema);
     if (schema.format() == Schema.Format.JSON || sample.hasRecord) {
       sample.refuseLists(schema.location());
-      if (files.getFirst().settings().columns().isEmpty()) {
+      FileInput settings = files.getFirst().settings();
+      if (settings.columns().isEmpty() && settings.header() != FileInput.Header.NONE) {
         sample.refuseHeaders(schema.location());
       }
       notes.accept(sample.choice.note());

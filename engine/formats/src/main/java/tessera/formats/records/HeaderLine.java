@@ -24,7 +24,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
 
   /** Whether a split that does not start the file must read its first lines too. */
   static boolean mayExist(TextDialect dialect, FileInput settings) {
-    return settings.header() != FileInput.Header.ABSENT
+    return !settings.header().isAbsent()
         || !settings.syntax().headerLine().isEmpty()
         || dialect.kind() == InputKind.MATRIX_MARKET;
   }
@@ -46,7 +46,7 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
       return NONE;
     } else if (dialect.kind() == InputKind.JSON || !mayExist(dialect, split.settings())) {
       return NONE;
-    } else if (split.settings().header() == FileInput.Header.ABSENT) {
+    } else if (split.settings().header().isAbsent()) {
       return of(split.settings().syntax().headerLine().getBytes(UTF_8), dialect, input, sink);
     }
     boolean inComment =

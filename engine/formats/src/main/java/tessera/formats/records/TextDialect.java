@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Dialect;
 import tessera.formats.records.RecordSink.TextLayout;
 
 /**
@@ -72,6 +73,15 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     if (sink.textLayout() == TextLayout.LINES) {
       return new TextDialect(InputKind.LINES, ' ', '#', false, false);
     }
+    if (input.split.dialect().isPresent()) {
+      Dialect bound = input.split.dialect().get();
+      return new TextDialect(
+          bound.isCsv() ? InputKind.CSV : InputKind.TEXT,
+          (char) bound.separator(),
+          bound.comment(),
+          bound.quotes(),
+          bound.padded());
+    }
     boolean rows = sink.textLayout() == TextLayout.ROWS;
     String givenComment = settings.syntax().comment();
     int comment =
@@ -86,10 +96,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
     String given = settings.syntax().separator();
     boolean isPart = !sink.hasNumericIds() && TSV_PART.matcher(input.split.location()).matches();
     boolean isOutput =
-        isPart
-            && givenComment.isEmpty()
-            && settings.header() == FileInput.Header.ABSENT
-            && !head.startsWith("# ");
+        isPart && givenComment.isEmpty() && settings.header().isAbsent() && !head.startsWith("# ");
     if (head.regionMatches(true, 0, MatrixMarket.BANNER, 0, MatrixMarket.BANNER.length())) {
       return new TextDialect(InputKind.MATRIX_MARKET, ' ', '%', false, true);
     } else if (NAMED_JSON.matcher(input.split.location()).matches()
@@ -121,7 +128,7 @@ record TextDialect(InputKind kind, char separator, int comment, boolean quotes, 
           !isPart && separator != HIVE);
     }
     if (!hasHeader(settings) && settings.syntax().headerLine().isEmpty()) {
-      if (sink.takesFirstFieldsAsEdge() && settings.header() == FileInput.Header.ABSENT) {
+      if (sink.takesFirstFieldsAsEdge() && settings.header().isAbsent()) {
         RowNumbers.refuseBeforeIds(input.split.location(), lines, separator, sink.ignoresWeights());
       } else if (sink.takesAllFieldsAsVector()) {
         RowNumbers.refuseBeforeVector(input.split.location(), lines, separator);

@@ -1,0 +1,61 @@
+package tessera.core.input;
+
+import java.util.Optional;
+
+/**
+ * How the lines of a text file are cut into fields. It is bound once for an input, and its splits
+ * carry it to their readers.
+ *
+ * @param separator between fields; a space stands for any blanks, unless this is CSV
+ * @param comment starts a comment, or is {@link #NO_COMMENT}
+ * @param quotes whether any field of CSV, or of rows between tabs, may be in quotes
+ * @param padded whether spaces around a field, and quotes that a writer of TSV added, are no part
+ *     of it
+ * @param firstLine that of the file which it was bound from. Empty if the files' writer stated it,
+ *     so that nothing in them is in doubt
+ */
+public record Dialect(
+    Splitting splitting,
+    int separator,
+    int comment,
+    boolean quotes,
+    boolean padded,
+    Optional<Shape> firstLine) {
+  /** No byte equals it. */
+  public static final int NO_COMMENT = 1 << 8;
+
+  /** What Hive puts between fields by default. Between the elements of a list it puts the next. */
+  public static final char HIVE = '\001';
+
+  /** Where a line is split. */
+  public enum Splitting {
+    /** At runs of spaces and tabs. */
+    BLANKS,
+    /** At single tabs, so that a field may be empty or have spaces in it. */
+    TABS,
+    /** At single tabs in a line that has any, and otherwise at spaces. */
+    TABS_IF_ANY,
+    /** As in release 0.1.0: at single tabs in a line that has enough, and otherwise at blanks. */
+    TABS_IF_ENOUGH,
+    /** At each separator outside quotes, as RFC 4180 says. */
+    CSV
+  }
+
+  /**
+   * What the first lines of files have in common if one writer wrote them.
+   *
+   * @param quoted whether the line starts with a quote
+   * @param names whether it could be a header
+   */
+  public record Shape(int fields, boolean quoted, boolean names) {}
+
+  /** As a manifest states it: every line is a record, and every byte of a field counts. */
+  public static Dialect stated(Splitting splitting, char separator) {
+    return new Dialect(
+        splitting, separator, NO_COMMENT, splitting == Splitting.CSV, false, Optional.empty());
+  }
+
+  public boolean isCsv() {
+    return splitting == Splitting.CSV;
+  }
+}
