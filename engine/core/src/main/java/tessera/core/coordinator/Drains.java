@@ -2,34 +2,47 @@ package tessera.core.coordinator;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.metadata.Term;
+import tessera.core.store.Safety;
 import tessera.core.store.Store;
 import tessera.protocol.Member;
+import tessera.protocol.Message.HandOver;
 import tessera.protocol.Reply;
 import tessera.protocol.Since;
 
 /**
- * The drained worker processes, and the state of each drain. Both are recorded, so that a new
- * leader goes on where the last one stopped. Runs on the event loop.
+ * The workers that are leaving, by a drain or with notice. Jobs move off them and repair copies
+ * their files, because the {@link HealthLedger} says that they are leaving. {@link Safety} says
+ * when they may go. Runs on the event loop.
  *
  * <pre>
- * requested --no job and no saved file needs the worker--> released
+ * drain:  requested --no job and no saved file needs the worker--> released
+ * notice: pending --it has no only copy--> may exit --nothing needs it--> released
  * </pre>
  *
  * <p>While a drain is only requested, a job that cannot do without the worker goes on using it. A
- * released worker may be stopped and erased at any time, so nothing uses it again.
+ * released worker may be stopped and erased at any time, so nothing uses it again. Drains are
+ * recorded, so that a new leader goes on where the last one stopped.
  *
  * <p>A drain ends with its process, and the leader may not yet know that a worker has restarted. So
  * a drain is confirmed only once the process has echoed a stamp that was made after the request.
+ *
+ * <p>Notice is a drain with a deadline: the worker goes when its grace ends. Once it has been told
+ * that it may exit, no new file may be on such workers alone. The worker repeats its notice with
+ * each heartbeat, so nothing is recorded. It may return, so it stays in the membership.
  */
 final class Drains {
+  private static final Logger LOG = LoggerFactory.getLogger(Drains.class);
   private static final String KEY = "drained";
 
   /** Workers that were drained and never came back are forgotten, oldest first, beyond this. */
@@ -49,6 +62,7 @@ final class Drains {
   private final List<Unconfirmed> unconfirmed = new ArrayList<>();
   private final List<Member> drained = new ArrayList<>();
   private final List<Member> requested = new ArrayList<>();
+  private Map<Member, HandOver> withNotice = Map.of();
 
   /** Workers must be sent each new stamp, which they echo in their heartbeats. */
   Drains(
@@ -88,12 +102,23 @@ final class Drains {
     record();
   }
 
+  private void releaseUnneeded(List<Member> workers) {
+    store
+        .mayLeave(workers, /* haveDeadline= */ false, this::runsAJob)
+        .forEach(
+            (worker, verdict) -> {
+              if (verdict == HandOver.RELEASED && requested.remove(worker)) {
+                health.release(worker);
+                record();
+              }
+            });
+  }
+
   /** Returns who still needs the worker. If nobody does, it has been released. */
   private Optional<String> tryRelease(Member worker) {
-    Optional<String> user = whoNeeds(worker);
-    if (user.isEmpty() && requested.remove(worker)) {
-      health.release(worker);
-      record();
+    Optional<String> user = jobOn(worker).or(() -> store.whoNeeds(worker));
+    if (user.isEmpty() && requested.contains(worker)) {
+      releaseUnneeded(List.of(worker));
     }
     return user;
   }
@@ -132,16 +157,46 @@ final class Drains {
     return Optional.of("is drained");
   }
 
-  private Optional<String> whoNeeds(Member worker) {
-    return jobs.all().stream()
-        .filter(job -> job.needs(worker))
-        .map(JobRun::name)
-        .findFirst()
-        .or(() -> store.whoNeeds(worker));
+  private Optional<String> jobOn(Member worker) {
+    return jobs.all().stream().filter(job -> job.needs(worker)).map(JobRun::name).findFirst();
+  }
+
+  private boolean runsAJob(Member worker) {
+    return jobOn(worker).isPresent();
+  }
+
+  /** For a scheduler, which asks again until this is accepted, and so tells a new leader too. */
+  Reply giveNotice(String name) {
+    boolean done =
+        health.giveNotice(name).map(this::handOverOf).equals(Optional.of(HandOver.RELEASED));
+    return done ? new Reply.Accepted() : new Reply.Busy();
+  }
+
+  HandOver handOverOf(Member worker) {
+    return withNotice.getOrDefault(worker, HandOver.PENDING);
   }
 
   void tick() {
-    requested.stream().filter(failureDetector::isAlive).toList().forEach(this::tryRelease);
+    releaseUnneeded(requested.stream().filter(failureDetector::isAlive).toList());
+    confirm();
+    judgeNotices();
+  }
+
+  private void judgeNotices() {
+    List<Member> leaving = health.withNotice();
+    for (Member worker : leaving) {
+      if (!withNotice.containsKey(worker)) {
+        LOG.info("{} has given notice", worker.name());
+        store.reviewSoon();
+      }
+    }
+    withNotice = store.mayLeave(leaving, /* haveDeadline= */ true, this::runsAJob);
+    leaving.stream()
+        .filter(each -> handOverOf(each) != HandOver.PENDING)
+        .forEach(health::allowExit);
+  }
+
+  private void confirm() {
     for (Unconfirmed drain : List.copyOf(unconfirmed)) {
       boolean alive = failureDetector.isAlive(drain.worker);
       if (!alive || failureDetector.processes(drain.worker).followed() >= drain.stamp) {

@@ -69,7 +69,6 @@ final class Leader {
   private final Submissions submissions;
   private final RollbackCheck rollbackCheck;
   private final Drains drains;
-  private final Notices notices;
   private final BackupRequests backups;
 
   private final HeartbeatRelaySelection relaySelection;
@@ -121,7 +120,6 @@ final class Leader {
     drains =
         new Drains(
             term, health, failureDetector, jobs, store, () -> requestedStamp = term.nextStamp());
-    notices = new Notices(health, jobs, store);
     var directories = new StoreDirectories(environment);
     backups =
         new BackupRequests(term, clock, store, directories, catalog, health, jobs, submissions);
@@ -192,7 +190,6 @@ final class Leader {
     checkpointJars.tick();
     formerJars.tick(jars::digestsOfJobs, jars::isAllOnEnoughDisks);
     drains.tick();
-    notices.tick();
     backups.tick();
     if (clock.now() % REVIEW_TICKS == 0) {
       relaySelection.review(largestJobMembers());
@@ -290,7 +287,7 @@ final class Leader {
         store.retentionOn(heartbeat.worker()),
         store.tasksFor(heartbeat.worker()),
         new Processes.Requests(requestedStamp, requested, finished),
-        notices.handOverOf(heartbeat.worker()));
+        drains.handOverOf(heartbeat.worker()));
   }
 
   /** A new request for executors is sent at once, without waiting for the next heartbeats. */
@@ -362,7 +359,7 @@ final class Leader {
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
       case Request.Call call ->
           jobRequests.withJob(call.job(), client, job -> job.call(call, client));
-      case Request.GiveNotice(String worker) -> client.accept(notices.give(worker));
+      case Request.GiveNotice(String worker) -> client.accept(drains.giveNotice(worker));
       case Request.Drain(String worker) -> drains.drain(worker, client);
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));

@@ -91,7 +91,7 @@ public final class HealthLedger {
     boolean drained;
     boolean released;
     boolean hasNotice;
-    boolean excused;
+    boolean mayExit;
     Optional<Long> graceMillis = Optional.empty();
     boolean diskFails;
     boolean inEpoch;
@@ -201,6 +201,10 @@ public final class HealthLedger {
     machine(worker).released = true;
   }
 
+  public boolean isReleased(Member worker) {
+    return find(worker).filter(machine -> machine.released).isPresent();
+  }
+
   /** Whether it is drained but not released, so that a job which cannot do without may use it. */
   boolean isDraining(Member worker) {
     return find(worker)
@@ -226,13 +230,13 @@ public final class HealthLedger {
   }
 
   /** A worker with notice is about to be told that its disk is not needed. */
-  public void excuse(Member worker) {
-    machine(worker).excused = true;
+  public void allowExit(Member worker) {
+    machine(worker).mayExit = true;
   }
 
   /** Whether it may take its disk away unannounced, since a later verdict may not reach it. */
-  public boolean isExcused(Member worker) {
-    return find(worker).filter(machine -> machine.excused).isPresent();
+  public boolean mayExit(Member worker) {
+    return find(worker).filter(machine -> machine.mayExit).isPresent();
   }
 
   /** How long a worker stays at most after its notice, if it has said so itself. */

@@ -304,8 +304,7 @@ final class CopyScheduler {
       if (!isWaiting()
           && needsItsTargets
           && !(isEnough.test(targets)
-              && targets.stream()
-                  .allMatch(each -> store.isStaying(each) && store.copyCount.canHold(each)))) {
+              && targets.stream().allMatch(each -> store.isStaying(each) && store.canHold(each)))) {
         abandon();
       }
       List<Member> late = lateTargets();
@@ -321,7 +320,7 @@ final class CopyScheduler {
       List<Member> choice = new ArrayList<>();
       for (List<Member> more :
           candidates.stream()
-              .filter(store.copyCount::canHold)
+              .filter(store::canHold)
               .collect(Collectors.groupingBy(this::doubt, TreeMap::new, Collectors.toList()))
               .values()) {
         choice.addAll(more);
@@ -341,7 +340,7 @@ final class CopyScheduler {
     List<Member> cheapestRescue(List<Member> candidates, int wanted) {
       List<Member> ranked =
           bestFirst(candidates).stream()
-              .filter(store.copyCount::canHold)
+              .filter(store::canHold)
               .sorted(
                   Comparator.comparingInt(this::doubt)
                       .thenComparingLong(each -> queueOf(each, queueKey).bytes()))
@@ -500,7 +499,7 @@ final class CopyScheduler {
       return candidates.stream()
           .sorted(
               Comparator.comparing(store.health::isLeaving)
-                  .thenComparing(store.health::isExcused)
+                  .thenComparing(store.health::mayExit)
                   .thenComparing(each -> !full.contains(each.name()))
                   .thenComparingLong(each -> byGroup ? 0 : queueOf(each, queueKey).bytes())
                   .thenComparingLong(each -> Partitioner.mix(group + each.name().hashCode())))

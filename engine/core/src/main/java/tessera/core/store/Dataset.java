@@ -56,12 +56,11 @@ public final class Dataset {
       return Optional.empty();
     }
 
-    /** A file is never moved to fewer disks than this, except to give an only copy a second. */
-    int leastCopies();
+    /** Whether its files ever had three copies, after which they never make do with one. */
+    boolean hadAllCopies();
 
-    /** Whether losing the files would only cost time, as with a batch job's checkpoint. */
-    default boolean isRecomputable() {
-      return false;
+    default Safety.Content content() {
+      return Safety.Content.RESULT;
     }
 
     /** A clock of its own that goes on through changes of leader, if its manifest ever changes. */
@@ -208,19 +207,39 @@ public final class Dataset {
    * once.
    */
   public boolean secure(long manifest) {
-    if (!storeCopies.isEmpty()) {
-      return storeCopies.getFirst().covers(manifest);
-    }
-    CopyCount.Census census = repair.census();
-    int needed = store.copyCount.needed();
-    boolean hasAllCopies =
-        recorded.stream()
-            .flatMap(each -> each.files().stream())
-            .allMatch(file -> file.isShared() || census.readable(file) >= needed);
-    if (!hasAllCopies) {
+    Census census = census();
+    boolean inStore = !storeCopies.isEmpty() && storeCopies.getFirst().covers(manifest);
+    boolean secure = census.safety.mayAcknowledge(census.filesOf(recorded.stream()), inStore);
+    if (!secure && storeCopies.isEmpty()) {
       repairNow(List.of());
     }
-    return hasAllCopies;
+    return secure;
+  }
+
+  /** The rules for its files, with the disks as they are now. */
+  public Safety safety() {
+    return census().safety;
+  }
+
+  Census census() {
+    return new Census(
+        store,
+        this,
+        new Safety.Data(
+            owner.map(Owner::content).orElse(Safety.Content.RESULT),
+            owner.filter(Owner::hadAllCopies).isPresent(),
+            writers().orElse(List.of()),
+            stored()));
+  }
+
+  /** An update is acknowledged only once the store has it, so any whole copy has them all. */
+  private Safety.Stored stored() {
+    if (storeCopies.isEmpty()) {
+      return Safety.Stored.NO_STORE;
+    }
+    return recorded.isEmpty() || storeCopies.getFirst().covers(0)
+        ? Safety.Stored.CONFIRMED
+        : Safety.Stored.TOO_LITTLE;
   }
 
   void copiesChanged() {
@@ -252,13 +271,13 @@ public final class Dataset {
     if (owner.isEmpty() || recorded.filter(each -> !each.files().isEmpty()).isEmpty()) {
       return Optional.empty();
     }
-    CopyCount.Census census = repair.census();
+    Census census = census();
     List<Manifest.SavedFile> files = recorded.get().files();
     return Optional.of(
         new Status.Saved(
             user(),
             files.size(),
-            (int) files.stream().filter(census::isLost).count(),
+            (int) census.filesOf(recorded.stream()).filter(FileCopies::isLost).count(),
             survivableDiskLosses(recorded.get()).stream().boxed().findFirst(),
             storeCopy().map(StoreCopy::state).orElse(Status.InStore.NO_STORE),
             storeCopy().map(StoreCopy::problem).orElse("")));
@@ -339,52 +358,48 @@ public final class Dataset {
 
   /** The fewest good copies that any recorded file has on live workers, as far as is known. */
   public int fewestReadableCopies() {
-    CopyCount.Census census = repair.census();
-    return recorded.orElseThrow().files().stream().mapToInt(census::readable).min().orElse(0);
+    return census()
+        .filesOf(Stream.of(recorded.orElseThrow()))
+        .mapToInt(FileCopies::readable)
+        .min()
+        .orElse(0);
   }
 
   /**
    * How many disks can be lost without losing a manifest's files, if they are on workers' disks.
    */
   public OptionalInt survivableDiskLosses(Manifest manifest) {
-    CopyCount.Census census = repair.census();
-    return manifest.files().stream()
-        .filter(file -> !file.holders().isEmpty())
-        .mapToInt(file -> Math.max(0, census.reported(file) - 1))
+    // A controller that has just started has not heard from every holder.
+    return census()
+        .filesOf(Stream.of(manifest))
+        .filter(each -> !each.file().isShared())
+        .mapToInt(each -> Math.max(0, (store.isStartingUp() ? each.notBad() : each.readable()) - 1))
         .min();
   }
 
   /** Tells which files something may be confirmed on top of, as the workers are now. */
   public Predicate<Manifest.SavedFile> safeFiles() {
-    CopyCount.Census census = repair.census();
-    int needed = copiesNeeded();
-    return file -> census.isSafe(file, needed);
+    Census census = census();
+    return file -> census.safety.mayRecord(census.of(file));
   }
 
   /** Whether some recorded file cannot be read, so that only its writer's memory has the data. */
   public boolean hasLostFiles() {
-    return latest().stream()
-        .flatMap(each -> each.files().stream())
-        .anyMatch(repair.census()::isLost);
+    return census().filesOf(latest().stream()).anyMatch(FileCopies::isLost);
   }
 
-  /** Whether some file is only on workers that may take their disks away unannounced. */
-  public boolean restsOnExcused() {
-    return latest().stream()
-        .flatMap(each -> each.files().stream())
-        .filter(file -> !file.isShared())
-        .anyMatch(repair.census()::restsOnExcused);
+  /** Whether it can be read after all workers have gone that have been allowed to exit. */
+  public boolean outlivesExits() {
+    return census().filesOf(latest().stream()).allMatch(FileCopies::outlivesExits);
   }
 
   /** Whether a drain waits for a file of which every copy is known to be gone. */
   public boolean blocksDrainForGood() {
-    CopyCount.Census census = repair.census();
-    return recorded.stream()
-        .flatMap(each -> each.files().stream())
-        .filter(census::isDestroyed)
-        .filter(file -> storeCopies.stream().allMatch(copy -> copy.hasLostPartOf(file)))
-        .flatMap(file -> census.liveHolders(file).stream())
-        .anyMatch(store.health::isDrained);
+    Census census = census();
+    return census
+        .filesOf(recorded.stream())
+        .filter(census.safety::mayGiveUp)
+        .anyMatch(each -> storeCopies.stream().allMatch(copy -> copy.hasLostPartOf(each.file())));
   }
 
   /** A holder has looked for its copy, and not found it whole. */
@@ -414,7 +429,7 @@ public final class Dataset {
   /** Begins to copy those of a manifest's new files that are not safe. One runs at a time. */
   public TopUp topUp(Manifest written) {
     store.beforeSaving();
-    topUp = Optional.of(new TopUp(store, this, written, this::copiesNeeded));
+    topUp = Optional.of(new TopUp(store, this, written));
     return topUp.get();
   }
 
@@ -422,18 +437,13 @@ public final class Dataset {
   public List<Member> otherHolders(Predicate<Member> isMember) {
     return store.failureDetector.workers().stream()
         .filter(isMember.negate())
-        .filter(store.copyCount::isGoodTarget)
+        .filter(store::isGoodTarget)
         .limit(ReplicaSet.COPIES - 1)
         .toList();
   }
 
   boolean isRecomputable() {
-    return owner.filter(Owner::isRecomputable).isPresent();
-  }
-
-  private int copiesNeeded() {
-    int needed = isRecomputable() ? store.copyCount.possible() : store.copyCount.needed();
-    return Math.max(needed, owner.map(Owner::leastCopies).orElse(1));
+    return owner.filter(each -> each.content() == Safety.Content.RECOMPUTABLE).isPresent();
   }
 
   /** The workers that hold a file which is being kept. */
@@ -464,39 +474,21 @@ public final class Dataset {
   }
 
   boolean isHandedOver() {
-    return recorded.stream()
-        .flatMap(manifest -> manifest.files().stream())
-        .noneMatch(repair.census()::awaitsHandOver);
+    Census census = census();
+    return census.filesOf(recorded.stream()).noneMatch(census.safety::awaitsHandOver);
   }
 
-  /**
-   * The holders of files of which neither the store nor a worker that stays is known to have a
-   * copy.
-   */
+  /** See {@link Safety#lastHolders}. */
   Stream<String> lastHolders() {
-    Optional<StoreCopy> seen = storeCopy().filter(copy -> copy.isSeenSince(store.noticeTick));
-    if (seen.filter(StoreCopy::lacksNothing).isPresent()) {
-      return Stream.empty();
-    }
-    // A busy serving job's workers are always ahead of the store, but by nothing that is confirmed.
-    List<String> ahead =
-        owner
-            .filter(
-                it -> !it.isRecomputable() && seen.filter(StoreCopy::hasAllConfirmed).isPresent())
-            .flatMap(Owner::writers)
-            .orElse(List.of())
-            .stream()
-            .map(Member::name)
-            .toList();
-    CopyCount.Census census = repair.census();
+    Safety.Stored seen =
+        storeCopy().map(copy -> copy.seenSince(store.noticeTick)).orElse(Safety.Stored.NO_STORE);
     // What is pinned in a staged dataset may be recorded at any moment.
-    return (owner.isEmpty() && !dropped
+    Stream<Manifest> manifests =
+        owner.isEmpty() && !dropped
             ? pinned.values().stream()
-            : Stream.concat(recorded.stream(), recording.stream().flatMap(Optional::stream)))
-        .flatMap(manifest -> manifest.files().stream())
-        .filter(file -> !census.outlivesLeavers(file))
-        .flatMap(file -> file.holders().stream().filter(holder -> census.mayBeNeeded(holder, file)))
-        .filter(holder -> !ahead.contains(holder));
+            : Stream.concat(recorded.stream(), recording.stream().flatMap(Optional::stream));
+    Census census = census();
+    return census.safety.lastHolders(census.filesOf(manifests), seen);
   }
 
   boolean isUnused() {

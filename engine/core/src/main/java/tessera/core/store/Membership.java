@@ -89,9 +89,9 @@ public final class Membership {
     return inheritedCopies;
   }
 
-  /** Whether a worker is present, or has not been absent for long. */
-  boolean has(String worker) {
-    return absentTicks.containsKey(worker);
+  /** The workers that are present, or have not been absent for long. */
+  Set<String> recent() {
+    return absentTicks.keySet();
   }
 
   /** A few of those that are not present. */

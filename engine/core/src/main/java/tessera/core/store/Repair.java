@@ -16,10 +16,10 @@ import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.health.HealthLedger;
-import tessera.core.store.CopyCount.Presence;
 import tessera.core.store.CopyScheduler.Copy;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.FileCopier.Source;
+import tessera.core.store.FileCopies.Presence;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
 import tessera.core.task.Ticks;
@@ -54,9 +54,9 @@ import tessera.protocol.SavedFileName;
  * <p>A worker that restarts may have an empty, old or corrupt disk, so each process is asked to
  * verify its copies, and again every day. A copy that a reader or its holder has missed is verified
  * at once. The bad copies of a file that has no good one are tried again, since a mount may return.
- * {@link CopyCount} says which copies count.
+ * {@link Safety} says how many copies are enough.
  */
-final class Repair implements CopyCount.Findings {
+final class Repair {
   private static final Logger LOG = LoggerFactory.getLogger(Repair.class);
 
   private static final int RECHECK_TICKS = 60 * Ticks.PER_SECOND;
@@ -126,23 +126,18 @@ final class Repair implements CopyCount.Findings {
         .toList();
   }
 
-  CopyCount.Census census() {
-    return store.copyCount.new Census(this);
-  }
-
-  @Override
-  public boolean isBad(Member holder, SavedFileName file) {
+  private boolean isBad(Member holder, SavedFileName file) {
     Condition known = conditions.get(new Replica(holder, file));
     return known == Condition.BAD || known == Condition.UNANSWERED;
   }
 
-  @Override
-  public Presence presence(Member holder, SavedFileName file) {
+  Presence presence(Member holder, SavedFileName file) {
     return switch (conditions.get(new Replica(holder, file))) {
       case null -> store.mayHaveRestartedSince(holder, file) ? Presence.UNKNOWN : Presence.PRESENT;
       case INTACT -> Presence.PRESENT;
       case BAD -> Presence.ABSENT;
-      case SUSPECTED, VERIFYING, SUMMED, UNANSWERED -> Presence.UNKNOWN;
+      case UNANSWERED -> Presence.UNANSWERED;
+      case SUSPECTED, VERIFYING, SUMMED -> Presence.UNKNOWN;
     };
   }
 
@@ -150,8 +145,7 @@ final class Repair implements CopyCount.Findings {
     return rescues.stream().map(copies::get).anyMatch(copy -> copy != null && !copy.isWaiting());
   }
 
-  @Override
-  public boolean isMissingFromSharedStorage(SavedFileName file) {
+  boolean isMissingFromSharedStorage(SavedFileName file) {
     return missingShared.contains(file);
   }
 
@@ -214,13 +208,13 @@ final class Repair implements CopyCount.Findings {
   private final class Review {
     private final Dataset.Owner owner;
     private final Manifest manifest;
-    private final CopyCount.Census census = census();
+    private final Census census = dataset.census();
+    private final Safety safety = census.safety;
     private final Optional<StoreCopy> storeCopy = dataset.storeCopy();
     private final List<Member> candidates = store.staying();
-    private final int possibleCopies = Math.min(ReplicaSet.COPIES, candidates.size());
-    private final int neededCopies = store.copyCount.needed();
+    private final int possibleCopies = safety.wanted();
     private final int possibleSpread =
-        spreadOf(candidates.stream().filter(store.copyCount::isGoodTarget).toList());
+        spreadOf(candidates.stream().filter(store::isGoodTarget).toList());
     private Map<SavedFileName, List<Segment>> segments = Map.of();
 
     Review(Dataset.Owner owner, Manifest manifest) {
@@ -266,9 +260,9 @@ final class Repair implements CopyCount.Findings {
       Map<SavedFileName, Long> degraded = new HashMap<>();
       List<SavedFile> due = new ArrayList<>();
       for (SavedFile file : manifest.files()) {
-        if (census.isLost(file)
+        if (census.of(file).isLost()
             || lacksCopies(file)
-            || census.awaitsHandOver(file)
+            || safety.awaitsHandOver(census.of(file))
             || isCrowded(file)) {
           boolean mayReturn =
               waitsForHolders
@@ -281,26 +275,30 @@ final class Repair implements CopyCount.Findings {
           Copy copy = copies.get(file.name());
           boolean begun = copy != null && !copy.isWaiting();
           if (begun
-              || (now >= dueTick && (census.isWithinReach(file) || inStore(file).isPresent()))) {
+              || (now >= dueTick
+                  && (census.of(file).isWithinReach() || inStore(file).isPresent()))) {
             due.add(file);
           }
         }
       }
       dueTicks = degraded;
-      due.sort(Comparator.comparingInt(census::remaining).thenComparingInt(census::sound));
+      due.sort(
+          Comparator.comparing(
+              census::of,
+              Comparator.comparingInt(FileCopies::remaining).thenComparingInt(FileCopies::sound)));
       return due;
     }
 
     private boolean lacksCopies(SavedFile file) {
       return isOnDrainedWorker(file)
           || (file.isShared() && inStore(file).isPresent())
-          || (!file.holders().isEmpty() && census.sound(file) < possibleCopies);
+          || (!file.holders().isEmpty() && census.of(file).sound() < possibleCopies);
     }
 
     /** A running batch job soon saves again without the leavers, so it needs only one copy left. */
     private boolean isUrgent(SavedFile file) {
-      return census.awaitsHandOver(file)
-          && (!owner.isRecomputable() || census.remaining(file) == 0);
+      return safety.awaitsHandOver(census.of(file))
+          && (!dataset.isRecomputable() || census.of(file).remaining() == 0);
     }
 
     private boolean isOnDrainedWorker(SavedFile file) {
@@ -328,7 +326,9 @@ final class Repair implements CopyCount.Findings {
         dataset.storeCopies.forEach(StoreCopy::listSoon);
       }
       var kind =
-          census.awaitsHandOver(file) ? CopyScheduler.Kind.HAND_OVER : CopyScheduler.Kind.REPAIR;
+          safety.awaitsHandOver(census.of(file))
+              ? CopyScheduler.Kind.HAND_OVER
+              : CopyScheduler.Kind.REPAIR;
       Copy earlier = copies.get(file.name());
       boolean turnsUrgent =
           earlier != null
@@ -340,15 +340,8 @@ final class Repair implements CopyCount.Findings {
         Optional.ofNullable(copies.remove(file.name())).ifPresent(Copy::abandon);
       }
       Copy copy = copies.computeIfAbsent(file.name(), _ -> newCopy(kind, file, stored));
-      int sound = census.sound(file);
-      // A drained worker's copy is kept until the repair is recorded, so it still protects the
-      // file.
-      boolean onlyCopy = census.readable(file) <= 1;
-      int least = onlyCopy ? Math.min(2, owner.leastCopies()) : owner.leastCopies();
-      int enough = Math.max(neededCopies, owner.leastCopies());
-      int kept = Math.min(neededCopies, census.held(file));
-      boolean handsOver = !lacksCopies(file) && census.awaitsHandOver(file);
-      boolean isRescue = census.awaitsHandOver(file) && census.remaining(file) == 0;
+      boolean handsOver = !lacksCopies(file) && safety.awaitsHandOver(census.of(file));
+      boolean isRescue = safety.awaitsHandOver(census.of(file)) && census.of(file).remaining() == 0;
       if (!isRescue) {
         rescues.remove(file.name());
       }
@@ -359,15 +352,14 @@ final class Repair implements CopyCount.Findings {
       if (yields && copy.isWaiting()) {
         return Optional.empty();
       }
-      int remaining = census.remaining(file);
+      int remaining = census.of(file).remaining();
       int leastRemaining = handsOver || isRescue ? remaining + 1 : Math.min(remaining, 1);
       int leastSpread = lacksCopies(file) || handsOver ? 0 : spreadOf(census.liveHolders(file)) + 1;
       copy.advance(
           isRescue ? copy.cheapestRescue(candidates, possibleCopies) : candidates,
           possibleCopies,
           targets ->
-              targets.size() >= Math.max(kept, targets.size() > sound ? least : enough)
-                  && store.copyCount.outlivesExcused(targets)
+              safety.mayMoveTo(census.of(file), targets)
                   && spreadOf(targets) >= leastSpread
                   && targets.stream().filter(each -> !health.isLeaving(each)).count()
                       >= leastRemaining);
@@ -385,7 +377,7 @@ final class Repair implements CopyCount.Findings {
      * reads from the store itself, and soon saves again.
      */
     private Optional<List<Source>> inStore(SavedFile file) {
-      if (storeCopy.isEmpty() || owner.isRecomputable() || census.readable(file) > 0) {
+      if (storeCopy.isEmpty() || dataset.isRecomputable() || census.of(file).readable() > 0) {
         return Optional.empty();
       } else if (!file.isShared() && !storeCopy.get().lacksNothing()) {
         // The rest can come only from disks that are put back, and those would delete this file.
@@ -431,7 +423,7 @@ final class Repair implements CopyCount.Findings {
           compareWithFullCopy(file, replica);
         } else if (isBad(holder, file.name())
             && file.stripeOf(holder.name()) < 0
-            && census.isLost(file)) {
+            && census.of(file).isLost()) {
           recheck(file, replica);
         }
         boolean due =

@@ -8,7 +8,9 @@ import static java.util.stream.Collectors.toSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +18,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.task.TickClock;
@@ -23,6 +27,7 @@ import tessera.core.task.Ticks;
 import tessera.protocol.Locations;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
+import tessera.protocol.Message.HandOver;
 import tessera.protocol.Message.ReplicaReport;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Status;
@@ -43,16 +48,24 @@ public final class Store {
 
   private static final int MOST_REMOVERS = 5;
 
+  /** After a restart of everything, workers get this long to find the controller again. */
+  private static final int STARTUP_TICKS = 8 * Ticks.PER_SECOND;
+
   final TickClock clock;
   final FailureDetector failureDetector;
   final HealthLedger health;
   final CopyScheduler scheduler;
-  final CopyCount copyCount;
   final Membership membership = new Membership();
 
   StoreCopy.Records copyRecords = (_, _, _) -> {};
   Optional<StoreDirectories> directories = Optional.empty();
   Consumer<Member> askForHeartbeat = _ -> {};
+
+  /** The live controllers that can hold files, under the names that manifests give them. */
+  Supplier<List<Member>> controllerDisks = List::of;
+
+  /** Those of them that may take a new copy. */
+  Supplier<List<Member>> standIns = List::of;
 
   /** By the location of their store. */
   final Map<String, StoreProbe> probes = new TreeMap<>();
@@ -66,6 +79,7 @@ public final class Store {
   /** For each live process, a stamp from when it was first seen, or from the last daily scrub. */
   private final Map<Member, Long> firstSeen = new HashMap<>();
 
+  private final Set<Member> unreadableDisks = new HashSet<>();
   private Consumer<Membership.Recorded> recordMembership = _ -> {};
   private Optional<Membership.Recorded> recordedMembership = Optional.empty();
   private final long begunTick;
@@ -91,7 +105,6 @@ public final class Store {
     this.health = health;
     this.stamps = stamps;
     scheduler = new CopyScheduler(this, partBytes);
-    copyCount = new CopyCount(this);
     horizon = stamps.getAsLong();
     begunTick = clock.now();
     joinedOrLeftTick = begunTick;
@@ -104,11 +117,6 @@ public final class Store {
 
   public int fork() {
     return fork;
-  }
-
-  /** Whether another fork may delete the file at any time. */
-  boolean isForeign(Manifest.SavedFile file) {
-    return file.isShared() && file.name().fork() != fork;
   }
 
   /** A new staged dataset, in the name of its user. */
@@ -198,7 +206,7 @@ public final class Store {
     recordMembershipIfDue();
     if (clock.now() % Ticks.PER_SECOND == 0) {
       followWorkers();
-      copyCount.forgetDeadWorkers();
+      unreadableDisks.removeIf(worker -> !failureDetector.isAlive(worker));
       scheduler.tick();
     }
     if (datasets.values().removeIf(Dataset::isUnused)) {
@@ -241,7 +249,7 @@ public final class Store {
           .filter(Dataset::hasWriters)
           .forEach(dataset -> dataset.storeCopies.forEach(StoreCopy::advance));
     }
-    if (copyCount.setUnreadable(worker, unreadable)) {
+    if (unreadable ? unreadableDisks.add(worker) : unreadableDisks.remove(worker)) {
       reviewSoon();
     }
   }
@@ -252,19 +260,30 @@ public final class Store {
   }
 
   /**
-   * Those of some leaving workers whose files have been handed over. If too few stay for all the
-   * copies, the leavers keep theirs, and wait only until each that stays has one.
+   * What each of some workers is to be told; see {@link Safety#mayLeave}. Only a deadline makes it
+   * look at every file.
    */
-  public List<Member> dispensable(List<Member> leaving) {
-    if (leaving.isEmpty() || copyCount.possibleAfterNotices() >= copyCount.needed()) {
-      return leaving.stream().filter(worker -> whoNeeds(worker).isEmpty()).toList();
+  public Map<Member, HandOver> mayLeave(
+      List<Member> leaving, boolean haveDeadline, Predicate<Member> runsAJob) {
+    Map<Member, HandOver> verdicts = new LinkedHashMap<>();
+    if (leaving.isEmpty()) {
+      return verdicts;
     }
-    return datasets.values().stream().allMatch(Dataset::isHandedOver) ? leaving : List.of();
-  }
-
-  /** The workers whose disks may hold the only copy of something, once the leavers are gone. */
-  public Set<String> lastHolders() {
-    return datasets.values().stream().flatMap(Dataset::lastHolders).collect(toSet());
+    Disks disks = Census.disksOf(this);
+    List<Dataset> atRisk = haveDeadline ? List.copyOf(datasets.values()) : List.of();
+    Set<String> lastHolders = atRisk.stream().flatMap(Dataset::lastHolders).collect(toSet());
+    boolean tooFewStay = disks.workersAfterNotices() < disks.expectedWorkers();
+    boolean handedOver = tooFewStay && atRisk.stream().allMatch(Dataset::isHandedOver);
+    for (Member worker : leaving) {
+      var leaver =
+          new Safety.Leaver(
+              haveDeadline,
+              runsAJob.test(worker),
+              whoNeeds(worker).isPresent(),
+              lastHolders.contains(worker.name()));
+      verdicts.put(worker, Safety.mayLeave(leaver, tooFewStay, handedOver));
+    }
+    return verdicts;
   }
 
   /** Whether some file that only leavers hold is on its way to a worker that stays. */
@@ -322,7 +341,8 @@ public final class Store {
 
   /** New files are about to be counted, perhaps before the tick that would record their workers. */
   void beforeSaving() {
-    if (recordedMembership.isEmpty() || copyCount.possible() > membership.copies()) {
+    if (recordedMembership.isEmpty()
+        || Math.min(ReplicaSet.COPIES, staying().size()) > membership.copies()) {
       updateMembership();
       recordMembershipIfDue();
     }
@@ -371,6 +391,20 @@ public final class Store {
   /** Whether new copies may go to the worker. */
   boolean isStaying(Member worker) {
     return failureDetector.isAlive(worker) && !health.isDrained(worker);
+  }
+
+  /** Whether a new copy on the worker's disk would count. */
+  boolean canHold(Member worker) {
+    return !unreadableDisks.contains(worker);
+  }
+
+  /** Whether a new copy is likely to reach the worker's disk. */
+  boolean isGoodTarget(Member worker) {
+    return !health.shouldStorageAvoid(worker);
+  }
+
+  boolean isStartingUp() {
+    return clock.now() < STARTUP_TICKS;
   }
 
   List<Member> staying() {

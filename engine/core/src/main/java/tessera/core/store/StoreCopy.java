@@ -188,8 +188,16 @@ public final class StoreCopy {
     return records.size() == 1 && dataset.recorded().filter(this::isCopied).isPresent();
   }
 
+  /** How much it has, if it {@link #isSeenSince} then. */
+  Safety.Stored seenSince(long tick) {
+    if (!isSeenSince(tick) || !hasAllConfirmed()) {
+      return Safety.Stored.TOO_LITTLE;
+    }
+    return lacksNothing() ? Safety.Stored.ALL : Safety.Stored.CONFIRMED;
+  }
+
   /** Whether a listing that began no earlier than this has seen it. If not, one soon begins. */
-  boolean isSeenSince(long tick) {
+  private boolean isSeenSince(long tick) {
     if (!upkeep.wasSeenSince(tick)) {
       upkeep.listSoon();
     }
@@ -421,8 +429,7 @@ public final class StoreCopy {
       return;
     }
     Optional<Dataset.Owner> owner = dataset.ownerForRepair();
-    boolean clientsWait =
-        dataset.hasWriters() && owner.filter(Dataset.Owner::isRecomputable).isEmpty();
+    boolean clientsWait = dataset.hasWriters() && !dataset.isRecomputable();
     var kind = clientsWait ? CopyScheduler.Kind.CONFIRMATION : CopyScheduler.Kind.TRANSFER;
     Transfer transfer = pass.map(Pass::transfer).orElseGet(() -> new Transfer(store, kind));
     long firstStamp = pass.map(Pass::firstStamp).orElseGet(store::nextStamp);
@@ -456,7 +463,7 @@ public final class StoreCopy {
   private boolean isStuck(Pass open, Manifest next) {
     return store.clock.now() % Ticks.PER_SECOND == 0
         && (open.transfer.unreadableSource().isPresent()
-            || open.source.files().stream().anyMatch(dataset.repair.census()::isLost)
+            || dataset.census().filesOf(Stream.of(open.source)).anyMatch(FileCopies::isLost)
             || holdsUpALeaver(open.source, next));
   }
 

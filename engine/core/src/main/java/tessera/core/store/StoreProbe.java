@@ -108,7 +108,7 @@ final class StoreProbe {
     check.advance(store.clock.now());
     boolean late = check.isLate();
     int present = store.staying().size();
-    if (present >= store.copyCount.needed() && check.isFoundByEnough()) {
+    if (present >= Census.disksOf(store).expectedWorkers() && check.isFoundByEnough()) {
       pass(
           attempt,
           store.membership.absent().isEmpty() && present >= store.membership.inheritedCopies());

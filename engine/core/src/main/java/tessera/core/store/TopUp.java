@@ -4,8 +4,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.IntSupplier;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.core.health.Patience;
 import tessera.core.store.CopyScheduler.Copy;
@@ -17,7 +15,7 @@ import tessera.protocol.Member;
 import tessera.protocol.SavedFileName;
 
 /**
- * Gives files that a job has just written the copies that {@link CopyCount} asks for, before any
+ * Gives files that a job has just written the copies that {@link Safety} asks for, before any
  * manifest that names them is recorded. A job's executors write only to each other's disks. That is
  * too few if it runs on one or two workers of a larger cluster, or if their disks fail. Such files
  * are copied as in a repair, to any workers. Runs on the event loop.
@@ -31,7 +29,6 @@ public final class TopUp {
   private final Dataset dataset;
   private final Manifest manifest;
   private final List<SavedFile> files;
-  private final IntSupplier needed;
   private final Map<SavedFile, Copy> copies = new LinkedHashMap<>();
   private final long begunTick;
   private String problem = "";
@@ -40,11 +37,10 @@ public final class TopUp {
   /**
    * The caller keeps the manifest's files from being deleted, and the result's before it closes.
    */
-  TopUp(Store store, Dataset dataset, Manifest manifest, IntSupplier needed) {
+  TopUp(Store store, Dataset dataset, Manifest manifest) {
     this.store = store;
     this.dataset = dataset;
     this.manifest = manifest;
-    this.needed = needed;
     files =
         manifest.files().stream()
             .filter(file -> file.name().checkpoint() == manifest.id() && !file.holders().isEmpty())
@@ -56,18 +52,13 @@ public final class TopUp {
    * Goes on copying. Returns the replacements for the files that need one, once all are durable.
    */
   public Optional<List<Manifest.Relocation>> advance() {
-    int wanted = needed.getAsInt();
-    CopyCount.Census census = dataset.repair.census();
-    boolean onlyOnWorkers = !dataset.isRecomputable() && dataset.storeCopies.isEmpty();
-    Predicate<List<Member>> isEnough =
-        targets ->
-            targets.size() >= wanted
-                && (!onlyOnWorkers || store.copyCount.outlivesExcused(targets));
+    Census census = dataset.census();
+    Safety safety = census.safety;
     for (SavedFile file : files) {
-      if (!census.isSafe(file, wanted)
-          || needsRescue(file, census)
-          || (onlyOnWorkers && census.restsOnExcused(file))) {
-        copies.computeIfAbsent(file, this::newCopy).advance(store.staying(), wanted, isEnough);
+      if (!safety.mayRecord(census.of(file)) || needsRescue(census.of(file), safety)) {
+        copies
+            .computeIfAbsent(file, this::newCopy)
+            .advance(store.staying(), safety.needed(), safety::mayWriteTo);
       } else if (copies.containsKey(file)) {
         copies.remove(file).abandon();
       }
@@ -81,8 +72,8 @@ public final class TopUp {
    * Whether only leavers hold it, and a worker stays. {@link Repair} might hand it over only after
    * it was confirmed, and their grace has ended.
    */
-  private boolean needsRescue(SavedFile file, CopyCount.Census census) {
-    return census.remaining(file) == 0 && census.awaitsHandOver(file) && !dataset.isRecomputable();
+  private boolean needsRescue(FileCopies file, Safety safety) {
+    return file.remaining() == 0 && safety.awaitsHandOver(file) && !dataset.isRecomputable();
   }
 
   /** Whether some file cannot be read, and so must be written again. */
@@ -108,7 +99,7 @@ public final class TopUp {
             .collect(Collectors.joining(", "));
     return Optional.of(
         slow.isEmpty()
-            ? "too few workers can take its " + needed.getAsInt() + " copies" + awaited()
+            ? "too few workers can take its " + dataset.safety().needed() + " copies" + awaited()
             : slow + " is slow to write a copy");
   }
 

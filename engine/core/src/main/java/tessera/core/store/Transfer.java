@@ -122,10 +122,10 @@ public final class Transfer {
 
   public void tick() {
     List<Member> candidates = store.staying();
-    int wanted = copiesWanted();
+    Optional<Safety> safety = safety();
+    int wanted = safety.map(Safety::needed).orElse(1);
     Predicate<List<Member>> isEnough =
-        targets ->
-            targets.size() >= wanted && (!toDisks || store.copyCount.outlivesExcused(targets));
+        targets -> safety.map(each -> each.mayWriteTo(targets)).orElse(!targets.isEmpty());
     int waiting = 0;
     for (int at = 0; at < copies.size() && waiting < LOOK_AHEAD; at++) {
       copies.get(at).advance(candidates, wanted, isEnough);
@@ -145,10 +145,11 @@ public final class Transfer {
   public String problem() {
     List<Member> workers = store.staying();
     List<String> unreadable =
-        workers.stream().filter(each -> !store.copyCount.canHold(each)).map(Member::name).toList();
+        workers.stream().filter(each -> !store.canHold(each)).map(Member::name).toList();
     if (workers.isEmpty()) {
       return "no worker is available";
-    } else if (!unreadable.isEmpty() && workers.size() - unreadable.size() < copiesWanted()) {
+    } else if (!unreadable.isEmpty()
+        && workers.size() - unreadable.size() < safety().map(Safety::needed).orElse(1)) {
       return "too few workers can take a copy, since %s cannot read its disk; mend that, drain the worker or add another"
           .formatted(unreadable.getFirst());
     }
@@ -183,8 +184,11 @@ public final class Transfer {
     return Optional.of(chains.relocated(copies.stream().map(Copy::relocation).toList()));
   }
 
-  private int copiesWanted() {
-    return toDisks ? store.copyCount.needed() : 1;
+  /** Shared storage needs no rule: one worker writes there. */
+  private Optional<Safety> safety() {
+    return toDisks
+        ? Optional.of(new Safety(Census.disksOf(store), Safety.Data.STAGED))
+        : Optional.empty();
   }
 
   private boolean isFull(List<Source> file) {

@@ -15,6 +15,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.store.Manifest;
 import tessera.core.store.Membership;
 import tessera.core.store.StoreCopy;
+import tessera.core.store.StoreLayout;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.SavedFileName;
@@ -212,7 +213,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
               .toList();
       due = Math.max(due, repairs.dueFor(leader, written));
       if (before != null && before.serves) {
-        due = Math.max(due, read(Membership.Recorded.class, Membership.KEY).copies());
+        // The store is one of the disks.
+        int inAStore = StoreLayout.checkpointOf(spec).isPresent() ? 1 : 0;
+        due = Math.max(due, read(Membership.Recorded.class, Membership.KEY).copies() - inAStore);
       }
     }
     for (SavedCheckpointFile checkpointFile : checkpointFiles) {

@@ -193,8 +193,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "re-replication that makes only two copies",
               "core/store/Repair",
-              "Math.min(ReplicaSet.COPIES, candidates.size()); private final int neededCopies = store.copyCount.needed();",
-              "Math.min(2, candidates.size()); private final int neededCopies = possibleCopies;",
+              "possibleCopies, targets -> safety.mayMoveTo(census.of(file), targets)",
+              "Math.min(2, possibleCopies), targets -> targets.size() >= Math.min(2, possibleCopies)",
               "SavedMeansDurable"),
           new PlantedBug(
               "a new leader that forgets drains",
@@ -371,9 +371,9 @@ scheduler.schedule(LENGTH, () -> {
     assertCaught(
         new PlantedBug(
             "copies that are counted among a job's own workers",
-            "core/store/Dataset",
-            "Math.max(needed, owner.map(Owner::leastCopies).orElse(1))",
-            "owner.map(Owner::leastCopies).orElse(1)",
+            "core/store/Safety",
+            "return Math.max(required, least());",
+            "return least();",
             "to match given predicate"),
         CopiesTest.class,
         "tableOfAJobOnOneWorkerIsOnThreeDisksWhenItIsPublished",
@@ -387,7 +387,7 @@ scheduler.schedule(LENGTH, () -> {
       textBlock =
           """
           core/store/Membership | ticks > Store.GRACE_TICKS | ticks > 0 | drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts
-          core/store/Repair | Math.min(neededCopies, census.held(file)) | 0 | workersThatTheLeaderBrieflyLosesCostNoFileACopy
+          core/store/Safety | Math.max(kept, enough) | enough | workersThatTheLeaderBrieflyLosesCostNoFileACopy
           """)
   void forgettingAnAbsentWorkerAtOnceIsCaught(
       String source, String right, String wrong, String test, @TempDir Path classes)

@@ -158,10 +158,9 @@ final class TableVersion implements Dataset.Owner {
     return !removed;
   }
 
-  /** A table that once had all its copies is never drained down to one. */
   @Override
-  public int leastCopies() {
-    return contents.info.copies() >= ReplicaSet.COPIES ? 2 : 1;
+  public boolean hadAllCopies() {
+    return contents.info.copies() >= ReplicaSet.COPIES;
   }
 
   @Override

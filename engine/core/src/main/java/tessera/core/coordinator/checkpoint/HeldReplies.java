@@ -102,7 +102,7 @@ public final class HeldReplies {
             copy ->
                 dataset.hasWriters()
                     && copy.isStalledOrSilent()
-                    && !dataset.restsOnExcused()
+                    && dataset.outlivesExits()
                     && copy.reveal(checkpoint))
         .orElse(true);
   }

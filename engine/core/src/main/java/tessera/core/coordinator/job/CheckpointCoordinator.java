@@ -24,6 +24,7 @@ import tessera.core.store.Dataset;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
+import tessera.core.store.Safety;
 import tessera.core.store.SegmentSearch;
 import tessera.core.store.SharedFiles;
 import tessera.core.store.StoreCopy;
@@ -331,7 +332,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   /** The write that records a manifest. */
   private Term.Changes changeTo(Manifest manifest) {
-    boolean allCopies = hadAllCopies() || hasAllCopies(manifest);
+    boolean allCopies = hasHadAllCopies() || hasAllCopies(manifest);
     Term.Changes changes = metadata.checkpoint.changeTo(manifest);
     if (allCopies && metadata.job().serves()) {
       metadata.noteAllCopies(changes);
@@ -340,7 +341,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   /** The restore of a backup leaves no note of that. */
-  private boolean hadAllCopies() {
+  private boolean hasHadAllCopies() {
     return metadata.hadAllCopies()
         || metadata.checkpoint.get().filter(CheckpointCoordinator::hasAllCopies).isPresent();
   }
@@ -399,10 +400,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   @Override
-  public int leastCopies() {
-    int members = writers().map(List::size).orElse(0);
-    int least = metadata.job().serves() && hadAllCopies() ? 2 : Readiness.leastWorkers(metadata);
-    return Math.max(least, Math.min(ReplicaSet.COPIES, members));
+  public boolean hadAllCopies() {
+    return (metadata.job().serves() && hasHadAllCopies()) || Readiness.leastWorkers(metadata) > 1;
   }
 
   @Override
@@ -411,8 +410,11 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   @Override
-  public boolean isRecomputable() {
-    return !metadata.isIrreplaceable();
+  public Safety.Content content() {
+    if (metadata.job().serves()) {
+      return Safety.Content.UPDATES;
+    }
+    return metadata.isIrreplaceable() ? Safety.Content.RESULT : Safety.Content.RECOMPUTABLE;
   }
 
   /** Records the result of re-replication. The old files are deleted only once that is written. */

@@ -9,7 +9,9 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import tessera.core.health.FakeCluster;
+import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
+import tessera.core.store.Store;
 import tessera.protocol.EpochMessage.ChainChange;
 import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.EpochMessage.SegmentRewrite;
@@ -20,8 +22,7 @@ class ChainCompactionTest {
   private static final long MB = 1 << 20;
   private static final List<String> HERE = List.of("a", "b", "c");
 
-  private final Predicate<Manifest.SavedFile> isSafe =
-      new FakeCluster().storeOn(HERE).create().safeFiles();
+  private final Store store = new FakeCluster().storeOn(HERE);
 
   private Manifest manifest = Manifest.EMPTY;
 
@@ -32,11 +33,11 @@ class ChainCompactionTest {
     }
     ChainCompaction compaction = epoch(true);
     int checkpoints = 0;
-    for (; !compaction.choose(manifest, isSafe).isEmpty(); checkpoints++) {
+    for (; !compaction.choose(manifest, safeFiles()).isEmpty(); checkpoints++) {
       assertThat(
               manifest.files().stream().mapToInt(file -> file.copiesAmong(Set.copyOf(HERE))).min())
           .hasValue(checkpoints < 2 ? 2 : 3);
-      save(HERE, compaction.choose(manifest, isSafe).get(0), 0, 0);
+      save(HERE, compaction.choose(manifest, safeFiles()).get(0), 0, 0);
     }
     assertThat(checkpoints).isEqualTo(6);
     assertThat(onDisk()).isEqualTo(30 * MB);
@@ -47,7 +48,7 @@ class ChainCompactionTest {
     for (int i = 0; i < 30; i++) {
       save(List.of("a"), List.of(), MB, 0);
     }
-    assertThat(epoch(true).choose(manifest, isSafe).get(0)).hasSize(30);
+    assertThat(epoch(true).choose(manifest, safeFiles()).get(0)).hasSize(30);
   }
 
   @Test
@@ -59,14 +60,14 @@ class ChainCompactionTest {
     manifest =
         manifest.relocated(List.of(Manifest.Relocation.of(segments, later, List.of("a", "b"))));
 
-    assertThat(compaction.choose(manifest, isSafe).get(0))
+    assertThat(compaction.choose(manifest, safeFiles()).get(0))
         .containsExactly(new SegmentRewrite(0, 0, 0));
   }
 
   @Test
   void sharedStorageNeedsNothingWrittenAgain() {
     save(List.of(), List.of(), MB, 0);
-    assertThat(epoch(false).choose(manifest, isSafe)).isEmpty();
+    assertThat(epoch(false).choose(manifest, safeFiles())).isEmpty();
   }
 
   @Test
@@ -74,11 +75,19 @@ class ChainCompactionTest {
     ChainCompaction compaction = epoch(true);
     long written = 0;
     for (int i = 0; i < 1000; i++) {
-      save(HERE, compaction.choose(manifest, isSafe).getOrDefault(0, List.of()), MB, MB / 2);
+      save(HERE, compaction.choose(manifest, safeFiles()).getOrDefault(0, List.of()), MB, MB / 2);
       written += manifest.bytes();
     }
     assertThat(onDisk()).isLessThan(1250 * MB);
     assertThat(written).isLessThan(5000 * MB);
+  }
+
+  /** With the manifest recorded, as that which a checkpoint builds on usually is. */
+  private Predicate<Manifest.SavedFile> safeFiles() {
+    Dataset dataset = store.dataset(1);
+    dataset.record(manifest);
+    dataset.committed();
+    return dataset.safeFiles();
   }
 
   private ChainCompaction epoch(boolean ownDisks) {

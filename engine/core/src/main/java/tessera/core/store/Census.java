@@ -1,0 +1,117 @@
+package tessera.core.store;
+
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.core.store.Disks.Departure;
+import tessera.core.store.Disks.Disk;
+import tessera.core.store.FileCopies.Presence;
+import tessera.core.store.FileCopies.Shared;
+import tessera.core.store.Manifest.SavedFile;
+import tessera.protocol.Member;
+import tessera.protocol.SavedFileName;
+
+/**
+ * Takes the snapshot that {@link Safety} judges, for one dataset. It costs one pass over the
+ * workers, and a look at each file that is asked about. It is used within one turn of the event
+ * loop.
+ */
+final class Census {
+  final Safety safety;
+
+  private final Store store;
+  private final Dataset dataset;
+  private final Map<String, Member> live = new HashMap<>();
+  private final Disks disks;
+  private final Map<SavedFile, FileCopies> counted = new IdentityHashMap<>();
+  private @Nullable Set<SavedFileName> recorded;
+
+  Census(Store store, Dataset dataset, Safety.Data data) {
+    this.store = store;
+    this.dataset = dataset;
+    disks = disksOf(store, live);
+    safety = new Safety(disks, data);
+  }
+
+  static Disks disksOf(Store store) {
+    return disksOf(store, new HashMap<>());
+  }
+
+  private static Disks disksOf(Store store, Map<String, Member> live) {
+    Map<String, Disk> disks = new HashMap<>();
+    store.membership.recent().forEach(name -> disks.put(name, Disk.AWAY));
+    for (Member worker : store.failureDetector.workers()) {
+      live.put(worker.name(), worker);
+      disks.put(worker.name(), diskOf(store, worker));
+    }
+    for (Member controller : store.controllerDisks.get()) {
+      live.put(controller.name(), controller);
+      disks.put(controller.name(), Disk.CONTROLLER);
+    }
+    return new Disks(
+        disks, store.membership.copies(), store.membership.copies(), store.standIns.get().size());
+  }
+
+  private static Disk diskOf(Store store, Member worker) {
+    var state = store.canHold(worker) ? Disks.State.READABLE : Disks.State.UNREADABLE;
+    if (!store.health.isLeaving(worker)) {
+      return new Disk(Disks.Kind.WORKER, state, Departure.NONE, false);
+    }
+    Departure departure =
+        store.health.isReleased(worker)
+            ? Departure.RELEASED
+            : store.health.mayExit(worker) ? Departure.MAY_EXIT : Departure.REQUESTED;
+    return new Disk(Disks.Kind.WORKER, state, departure, store.health.isDrained(worker));
+  }
+
+  FileCopies of(SavedFile file) {
+    return counted.computeIfAbsent(file, this::count);
+  }
+
+  Stream<FileCopies> filesOf(Stream<Manifest> manifests) {
+    return manifests.flatMap(manifest -> manifest.files().stream()).map(this::count);
+  }
+
+  List<Member> liveHolders(SavedFile file) {
+    return file.holders().stream().filter(live::containsKey).map(live::get).toList();
+  }
+
+  private FileCopies count(SavedFile file) {
+    if (recorded == null) {
+      recorded =
+          dataset.latest().stream()
+              .flatMap(manifest -> manifest.files().stream())
+              .map(SavedFile::name)
+              .collect(Collectors.toSet());
+    }
+    return new FileCopies(
+        file,
+        file.holders().stream().map(holder -> copyOn(holder, file.name())).toList(),
+        !recorded.contains(file.name()),
+        sharedStateOf(file));
+  }
+
+  private FileCopies.Copy copyOn(String holder, SavedFileName file) {
+    Disk disk = disks.of(holder);
+    Member process = live.get(holder);
+    Presence presence =
+        process == null || disk.state() == Disks.State.UNREADABLE
+            ? Presence.UNKNOWN
+            : dataset.repair.presence(process, file);
+    return new FileCopies.Copy(holder, disk, presence);
+  }
+
+  private Shared sharedStateOf(SavedFile file) {
+    if (!file.isShared()) {
+      return Shared.NO;
+    } else if (dataset.repair.isMissingFromSharedStorage(file.name())) {
+      return Shared.MISSING;
+    }
+    return file.name().fork() == store.fork() ? Shared.PRESENT : Shared.FOREIGN;
+  }
+}
