@@ -14,6 +14,7 @@ import tessera.cli.generate.GenerateCommand;
 import tessera.cli.node.ControllerCommand;
 import tessera.cli.node.WorkerCommand;
 import tessera.cli.operate.BackupCommand;
+import tessera.cli.operate.AcceptRecordsCommand;
 import tessera.cli.operate.CancelCommand;
 import tessera.cli.operate.DrainCommand;
 import tessera.cli.operate.GraphCommand;
@@ -76,6 +77,7 @@ final class TesseraCommand {
     commands.put("cancel", CancelCommand::new);
     commands.put("resume", ResumeCommand::new);
     commands.put("drain", DrainCommand::new);
+    commands.put("accept-records", AcceptRecordsCommand::new);
     commands.put("table", TableCommand::new);
     commands.put("graph", GraphCommand::parser);
     commands.put("backup", BackupCommand::new);

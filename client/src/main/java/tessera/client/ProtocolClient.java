@@ -416,6 +416,11 @@ public final class ProtocolClient extends Client {
     ask(new Request.Drain(worker));
   }
 
+  /** Returns once the cluster goes on from its records, though they may lack confirmed writes. */
+  public void acceptRecords() {
+    ask(new Request.AcceptRecords());
+  }
+
   /**
    * Returns once the certificate with this serial is revoked for good.
    *

@@ -173,6 +173,12 @@ public sealed interface Request {
   record Drain(String worker) implements Request {}
 
   /**
+   * Ends the wait of a leader whose records may lack confirmed writes. Answered by {@link
+   * Reply.Accepted} once a leader is at work.
+   */
+  record AcceptRecords() implements Request {}
+
+  /**
    * From a scheduler that will end a worker by itself: as SIGTERM to that worker. It is answered
    * with {@link Reply.Busy} until the worker has handed everything over.
    */

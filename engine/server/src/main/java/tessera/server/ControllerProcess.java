@@ -13,6 +13,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.ControllerNode;
 import tessera.core.coordinator.ControllerSettings;
 import tessera.core.coordinator.QuorumParticipant;
+import tessera.core.metadata.Provenance;
 import tessera.core.jar.JarDirectory;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
@@ -174,8 +175,8 @@ public record ControllerProcess(
     }
 
     @Override
-    public boolean missedNoWrite() {
-      return ensemble.missedNoWrite();
+    public Map<String, Provenance> provenance() {
+      return ensemble.provenance();
     }
 
     @Override

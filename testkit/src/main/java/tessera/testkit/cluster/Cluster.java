@@ -18,6 +18,7 @@ import tessera.api.Kernel;
 import tessera.core.coordinator.ControllerNode;
 import tessera.core.coordinator.ControllerSettings;
 import tessera.core.coordinator.QuorumParticipant;
+import tessera.core.metadata.Provenance;
 import tessera.core.driver.DriverNode;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.spi.Environment;
@@ -322,8 +323,8 @@ public final class Cluster {
     }
 
     @Override
-    public boolean missedNoWrite() {
-      return ensemble.missedNoWrite();
+    public Map<String, Provenance> provenance() {
+      return ensemble.provenance();
     }
 
     @Override

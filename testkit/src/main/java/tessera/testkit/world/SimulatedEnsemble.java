@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.metadata.KnownDisks;
+import tessera.core.metadata.Provenance;
 import tessera.core.spi.MetadataStore;
 
 /**
@@ -63,6 +64,9 @@ public final class SimulatedEnsemble {
 
     /** The process that was running on it, and had every write, as other disks were lost. */
     Optional<SimulatedProcess> survivor = Optional.empty();
+
+    /** The disks that there were before each of the losses that it has outlived so. */
+    final List<Map<String, Long>> leases = new ArrayList<>();
 
     /** What it had when it fell behind, if it has. */
     @Nullable Saved behindAt;
@@ -124,17 +128,22 @@ public final class SimulatedEnsemble {
    * Empties the disks of these stopped controllers. The store goes back to the best that is left.
    */
   public void loseDisks(List<Machine> controllers) {
+    Map<String, Long> before = disks();
     for (Machine controller : controllers) {
       Member member = Objects.requireNonNull(members.get(controller));
       member.behindAt = new Saved(Map.of(), 0, 0);
       member.id = KnownDisks.newId(Long.reverse(++lostDisks));
     }
     members.forEach(
-        (controller, member) ->
-            member.survivor =
-                controller
-                    .process()
-                    .filter(_ -> member.behindAt == null && takesWrites(controller)));
+        (controller, member) -> {
+          Optional<SimulatedProcess> survivor =
+              controller.process().filter(_ -> member.behindAt == null && takesWrites(controller));
+          if (!survivor.equals(member.survivor)) {
+            member.leases.clear();
+          }
+          member.survivor = survivor;
+          member.leases.add(before);
+        });
     if (upToDate() == 0) {
       Saved best =
           members.values().stream()
@@ -174,11 +183,19 @@ public final class SimulatedEnsemble {
     return disks;
   }
 
-  /** Whether a controller has run since it outlived the last loss of disks with every write. */
-  public boolean missedNoWrite() {
-    return members.values().stream()
-        .flatMap(member -> member.survivor.stream())
-        .anyMatch(SimulatedProcess::running);
+  /**
+   * One of three controllers has leases if it has run since it outlived the last loss of disks with
+   * every write. No sources are needed, since {@link #disks} includes those of absent controllers.
+   */
+  public Map<String, Provenance> provenance() {
+    Map<String, Provenance> all = new TreeMap<>();
+    members.forEach(
+        (controller, member) -> {
+          if (members.size() == 3 && member.survivor.filter(SimulatedProcess::running).isPresent()) {
+            all.put(controller.address(), new Provenance(Map.of(), List.copyOf(member.leases)));
+          }
+        });
+    return all;
   }
 
   private int upToDate() {

@@ -1,7 +1,6 @@
 package tessera.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -15,7 +14,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -101,7 +99,58 @@ class ControllerDisksTest {
     loseDisks(allBut(random.among(cluster.controllers())));
     reviveAllAtRandom();
 
+    acceptRecords();
     assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /**
+   * Workers come and go while the third controller is away or not, and the other two lose their
+   * disks. Whoever is then started or restarted, no answer lacks an acknowledged write.
+   */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void withoutAnOperatorNoAnswerLacksAWrite(long seed) {
+    start(seed, 3, 3);
+    Machine survivor = random.among(cluster.controllers());
+    List<Long> revoked = new ArrayList<>();
+    List<Runnable> releases = new ArrayList<>();
+    for (long step = random.between(2, 8); step > 0; step--) {
+      switch (random.below(6)) {
+        case 0 -> cluster.addWorker();
+        case 1 -> cluster.workers().forEach(Machine::kill);
+        case 2 -> revive(random.among(cluster.workers()));
+        case 3 -> survivor.kill();
+        case 4 -> releases.add(cluster.ensemble().holdBack(survivor));
+        default -> revive(survivor);
+      }
+      world.eventQueue().runFor(random.span(10 * MILLISECOND, 5 * SECOND));
+      assertThat(ask(new Request.Revoke(step, false))).isEqualTo(new Reply.Accepted());
+      revoked.add(step);
+    }
+    cluster.workers().forEach(Machine::cutPower);
+    loseDisks(allBut(survivor));
+    releases.forEach(Runnable::run);
+
+    List<Reply> replies = new ArrayList<>();
+    for (int round = 0; round < 4; round++) {
+      cluster.controllers().forEach(this::revive);
+      cluster.workers().stream().filter(_ -> random.oneIn(2)).forEach(this::revive);
+      client.ask(new Request.ListRevoked(), replies::add);
+      world.eventQueue().runFor(15 * SECOND);
+      if (random.oneIn(2)) {
+        loseDisks(List.of(random.among(allBut(survivor))));
+      } else {
+        random.among(cluster.controllers()).kill();
+      }
+    }
+
+    for (Reply reply : replies) {
+      if (reply instanceof Reply.Revoked(List<Long> serials)) {
+        assertThat(serials).containsExactlyInAnyOrderElementsOf(revoked);
+      } else {
+        assertThat(reply.toString()).contains(HALTED);
+      }
+    }
   }
 
   /** Everything stops at the acknowledgement, before any worker has had another directive. */
@@ -142,10 +191,12 @@ class ControllerDisksTest {
     loseDisks(allBut(survivor));
     cluster.machines().forEach(this::revive);
     assertThat(ask(new Request.ListRevoked()).toString()).contains(HALTED);
+    assertThat(ask(new Request.AcceptRecords()).toString()).contains(HALTED);
 
     cluster.machines().forEach(Machine::kill);
     cluster.workers().forEach(worker -> worker.disk().lose(Cluster.STATE + "/mark"));
     cluster.machines().forEach(this::revive);
+    acceptRecords();
 
     assertThat(ask(new Request.ListRevoked())).isEqualTo(new Reply.Revoked(List.of(76L)));
   }
@@ -269,14 +320,47 @@ class ControllerDisksTest {
 
   /** The third controller cannot tell this from having missed a write that only that worker saw. */
   @Test
-  void deadWorkerIsAwaitedAfterTwoOfThreeDisksUntilItIsDrained() {
+  void oneCommandEndsTheWaitAfterTwoOfThreeDisksAndAWorker() {
     String dead = loseDisksAndAWorker(3, 2);
     assertUnanswered(get());
-    assertThat(ask(new Request.Describe()).toString()).contains("waits for " + dead);
+    assertThat(ask(new Request.Describe()).toString()).contains("not heard yet: " + dead);
 
-    assertThat(ask(new Request.Drain(dead))).isEqualTo(new Reply.Accepted());
+    acceptRecords();
 
     assertThat(read()).isEqualTo(acknowledged);
+    cluster.controllers().forEach(Machine::cutPower);
+    cluster.controllers().forEach(this::revive);
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  /** A firewall could have made the others look ended. */
+  @Test
+  void deadWorkerIsAwaitedInSpiteOfLeasesUntilItIsDrained() {
+    start(1, 3, 4);
+    serve(0);
+    Machine dead = cluster.workers().getFirst();
+    String name = cluster.nameOf(dead);
+    dead.cutPower();
+    loseDisks(allBut(standby()));
+    cluster.controllers().forEach(this::revive);
+    assertUnanswered(get());
+    assertThat(ask(new Request.Describe()).toString()).contains("waits for " + name);
+
+    assertThat(ask(new Request.Drain(name))).isEqualTo(new Reply.Accepted());
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void recordsCannotBeAcceptedInAdvance() {
+    start(1, 3, 3);
+    serve(0);
+    assertThat(ask(new Request.AcceptRecords())).isEqualTo(new Reply.Accepted());
+    cluster.machines().forEach(Machine::cutPower);
+    loseDisks(cluster.controllers().subList(0, 2));
+    cluster.machines().forEach(this::revive);
+
+    assertUnanswered(get());
   }
 
   /** Only the late workers were up for the second revocation. */
@@ -344,13 +428,14 @@ class ControllerDisksTest {
     assertUnanswered(get());
   }
 
-  /** Passes only while its bug shows. The third controller cannot tell this from the last test. */
+  /** The third controller cannot tell this from the last test. */
   @Test
-  @Tag("known-bug")
-  void emptiedWorkersNeedNoOperatorIfTheThirdControllerMissedNothing() {
+  void operatorIsAwaitedIfTheThirdControllerCannotProveThatItMissedNothing() {
     emptyTwoOfThreeMachines(Machine::kill);
 
     assertUnanswered(get());
+    acceptRecords();
+    assertThat(read()).isEqualTo(acknowledged);
   }
 
   private void emptyTwoOfThreeMachines(Consumer<Machine> beforeWithTheThirdController) {
@@ -377,7 +462,7 @@ class ControllerDisksTest {
     assertThat(ask(new Request.Drain(cluster.nameOf(gone)))).isEqualTo(new Reply.Accepted());
     gone.kill();
     world.eventQueue().runFor(5 * SECOND);
-    cluster.machines().forEach(Machine::cutPower);
+    cluster.workers().forEach(Machine::cutPower);
     loseDisks(cluster.controllers().subList(0, 2));
     cluster.machines().stream().filter(each -> !each.equals(gone)).forEach(this::revive);
 
@@ -386,7 +471,6 @@ class ControllerDisksTest {
 
   /** Nothing that is up knows of the second revocation, or of the worker that saw it. */
   @Test
-  @Tag("known-bug")
   void olderRecordsAreNotServedIfOnlyAnUnknownWorkerKnowsBetter() {
     start(1, 3, 3);
     assertThat(ask(new Request.Revoke(76, false))).isEqualTo(new Reply.Accepted());
@@ -401,7 +485,12 @@ class ControllerDisksTest {
     loseDisks(allBut(survivor));
     known.forEach(this::revive);
 
-    assertThrows(AssertionError.class, () -> assertUnanswered(new Request.ListRevoked()));
+    assertUnanswered(new Request.ListRevoked());
+
+    // Leases from the new disks say nothing of what was lost before.
+    loseDisks(List.of(allBut(survivor).getFirst()));
+    known.forEach(this::revive);
+    assertUnanswered(new Request.ListRevoked());
   }
 
   @Test
@@ -411,7 +500,7 @@ class ControllerDisksTest {
     cluster.addWorker();
     world.eventQueue().runFor(20 * SECOND);
 
-    cluster.ensemble().restore(good);
+    putBack(good);
     cluster.machines().forEach(this::revive);
 
     assertThat(read()).isEqualTo(acknowledged);
@@ -422,7 +511,7 @@ class ControllerDisksTest {
     Map<String, byte[]> good = loseTheOnlyTwoDisksOfAnUpdate();
     cluster.machines().forEach(this::revive);
     await(() -> cluster.ensemble().metadata().containsKey("lacks"));
-    world.eventQueue().after(7 * SECOND, () -> cluster.ensemble().restore(good));
+    world.eventQueue().after(7 * SECOND, () -> putBack(good));
 
     assertThat(read()).isEqualTo(acknowledged);
   }
@@ -572,6 +661,20 @@ class ControllerDisksTest {
     Map<String, byte[]> good = new HashMap<>(cluster.ensemble().metadata());
     loseDisks(allBut(survivor));
     return good;
+  }
+
+  /** The two lost disks come back as copies, and the third gives its history up for theirs. */
+  private void putBack(Map<String, byte[]> records) {
+    cluster.ensemble().restore(records);
+    cluster.ensemble().copyDisks();
+  }
+
+  /** Does as {@code status} says. */
+  private void acceptRecords() {
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(ask(new Request.Describe()).toString())
+        .contains("waits for an operator", "tessera accept-records");
+    assertThat(ask(new Request.AcceptRecords())).isEqualTo(new Reply.Accepted());
   }
 
   private void assertUnanswered(Request request) {

@@ -360,6 +360,7 @@ final class Leader {
       case Request.Call call ->
           jobRequests.withJob(call.job(), client, job -> job.call(call, client));
       case Request.GiveNotice(String worker) -> client.accept(drains.giveNotice(worker));
+      case Request.AcceptRecords _ -> client.accept(new Reply.Accepted());
       case Request.Drain(String worker) -> drains.drain(worker, client);
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));

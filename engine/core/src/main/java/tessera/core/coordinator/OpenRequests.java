@@ -138,6 +138,7 @@ final class OpenRequests {
           isLong(restore.name()) || restore.location().length() > MAX_LOCATION_CHARACTERS;
       case Request.Describe _,
           Request.ListJobs _,
+          Request.AcceptRecords _,
           Request.Revoke _,
           Request.ListRevoked _,
           Request.ReadDefaultStore _,

@@ -3,6 +3,7 @@ package tessera.core.coordinator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import tessera.core.metadata.Provenance;
 
 /** This controller's member of the ZooKeeper ensemble. Callable from any thread. */
 public interface QuorumParticipant {
@@ -32,12 +33,9 @@ public interface QuorumParticipant {
     return false;
   }
 
-  /**
-   * Whether this member saw the others end while it had every write, so that none was lost with
-   * their disks. It takes a port that refuses connections for a process that has ended.
-   */
-  default boolean missedNoWrite() {
-    return false;
+  /** What the members that have those {@link #disks} can prove, by address. */
+  default Map<String, Provenance> provenance() {
+    return Map.of();
   }
 
   /** The controllers' addresses, if the ensemble is theirs. They may grow while this one runs. */

@@ -42,6 +42,7 @@ final class RollbackCheck {
   private final Map<String, MetadataVersion> marks = new TreeMap<>();
   private Optional<MetadataVersion> lacked = Optional.empty();
   private Optional<Halt> halt;
+  private Runnable accept = () -> {};
 
   RollbackCheck(Term term, TickClock clock) {
     this.clock = clock;
@@ -54,8 +55,13 @@ final class RollbackCheck {
     return halt;
   }
 
-  /** Halts a leader that stands in while its {@link Takeover} waits. */
-  void await(String reason) {
+  /**
+   * Halts a leader that stands in while its {@link Takeover} waits.
+   *
+   * @param accept takes an operator's word that the wait is to end
+   */
+  void await(String reason, Runnable accept) {
+    this.accept = accept;
     halt = Optional.of(new Halt(reason, false));
     hopefulUntil = Long.MAX_VALUE;
   }
@@ -64,6 +70,10 @@ final class RollbackCheck {
   Reply replyTo(Request request, Halt cause) {
     if (cause.deposed) {
       return new Reply.NotLeader();
+    }
+    if (request instanceof Request.AcceptRecords) {
+      // The client asks again, and is answered by the leader that has recorded the new disks.
+      accept.run();
     }
     // A client first asks for no job, to find the leader. Status and drains must reach this one.
     return clock.now() < hopefulUntil && !request.equals(new Request.Specify(""))

@@ -1,6 +1,5 @@
 package tessera.core.coordinator;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,7 +16,6 @@ import tessera.core.metadata.Term;
 import tessera.core.spi.MetadataStore;
 import tessera.core.task.Ticks;
 import tessera.core.upgrade.MissingStoreCopies;
-import tessera.core.upgrade.UnnamedDisks;
 import tessera.core.upgrade.WitnessRecords;
 import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
@@ -31,13 +29,8 @@ import tessera.protocol.Message.MetadataVersion;
  *                                         `--a worker has seen a later record--> halted
  * </pre>
  *
- * <p>Checking ends once a majority of the controllers is seen to have their {@link KnownDisks}.
- * Failing that, the store may lack writes, and any one worker may be the only one that knows. So
- * every known worker is awaited, however long that takes, unless an operator drains it. One that is
- * back with an empty disk is spared that if this controller {@link
- * QuorumParticipant#missedNoWrite}. Either sign alone can mislead: a disk may be unmounted, and a
- * firewall may refuse connections. A leader that waits writes nothing, and only tells clients whom
- * it awaits.
+ * <p>Checking ends once the {@link DiskCheck} awaits nobody, however long that takes, or an operator
+ * accepts the records. A leader that waits writes nothing, and only tells clients why it waits.
  *
  * <p>Nothing is done in a term before its first write. So every stamp is of a term in the lineage,
  * and what the term inherited is saved before any file is deleted because of it. A store that is in
@@ -60,12 +53,18 @@ final class Takeover {
   private final Map<Member, Long> beatsBefore = new HashMap<>();
 
   private final Set<String> drained = new HashSet<>();
-  private List<String> awaited = List.of();
+  private boolean accepted;
+  private Wait awaited = Wait.NONE;
   private @Nullable Term checking;
   private @Nullable RollbackCheck waiting;
   private @Nullable DiskRecorder recorder;
   private int ticks;
   private boolean closed;
+
+  /** Whom a leader waits for. */
+  private record Wait(boolean operator, List<String> workers) {
+    static final Wait NONE = new Wait(false, List.of());
+  }
 
   /**
    * Prepares the takeover.
@@ -89,7 +88,7 @@ final class Takeover {
             node.peers.requests,
             node.failureDetector::heartbeats,
             node.quorumParticipant::disks,
-            drained::contains,
+            this::isGivenUp,
             entries -> checking = termOf(entries));
   }
 
@@ -100,9 +99,9 @@ final class Takeover {
 
   void tick() {
     List<String> witnesses = upgrade.tick();
-    List<String> unheard = witnesses.isEmpty() ? check() : witnesses;
-    if (++ticks >= REPORT_TICKS && !unheard.equals(awaited)) {
-      awaited = unheard;
+    Wait wait = witnesses.isEmpty() ? check() : new Wait(false, witnesses);
+    if (++ticks >= REPORT_TICKS && !wait.equals(awaited)) {
+      awaited = wait;
       report();
     }
     if (recorder != null) {
@@ -117,38 +116,39 @@ final class Takeover {
     return new Term(store, entries, author, marks);
   }
 
-  /** Ends the checking if it can, and otherwise returns the workers that are awaited. */
-  private List<String> check() {
+  /** Ends the checking if it can, and otherwise returns who is awaited. */
+  private Wait check() {
     Term term = checking;
     if (term == null) {
-      return List.of();
+      return Wait.NONE;
     }
     List<MetadataVersion> seen =
         node.failureDetector.heartbeats().stream().map(Heartbeat::seen).distinct().toList();
     if (term.incompatibility().isPresent() || seen.stream().anyMatch(term::isBehind)) {
       checking = null;
       lead(term);
-      return List.of();
+      return Wait.NONE;
     }
-    KnownDisks known = term.inherited(KnownDisks.KEY, KnownDisks.class).orElse(KnownDisks.NONE);
-    Map<String, Long> voting = node.quorumParticipant.disks();
     int count = node.controllers.addresses.size();
-    List<Heartbeat> heard = heardSinceElection();
-    List<String> unheard = new ArrayList<>(UnnamedDisks.awaitedWorkers(term, voting, count, heard));
-    if (known.mayLackWrites(voting, count)) {
-      KnownDisks needed =
-          node.quorumParticipant.missedNoWrite() ? known.withoutReplaced(heard) : known;
-      unheard.addAll(needed.workersBesides(heard));
-      // No later leader is to await those that were drained or replaced.
-      known = KnownDisks.NONE;
+    DiskCheck disks = DiskCheck.of(term, node.quorumParticipant, count, heardSinceElection());
+    List<String> unheard = disks.workers().stream().filter(name -> !isGivenUp(name)).toList();
+    Wait wait = new Wait(disks.needsOperator() && !accepted, unheard);
+    // The first write must name a majority of the disks, or the next leader would be in doubt.
+    int voting = node.quorumParticipant.disks().size();
+    if (wait.equals(Wait.NONE) && (voting == 0 || voting > count / 2)) {
+      checking = null;
+      // No later leader is to await the disks that were given up or replaced.
+      KnownDisks known =
+          term.inherited(KnownDisks.KEY, KnownDisks.class)
+              .filter(_ -> disks.intact())
+              .orElse(KnownDisks.NONE);
+      record(term, known, seen.stream().mapToLong(MetadataVersion::term).max().orElse(0));
     }
-    unheard.removeAll(drained);
-    if (!unheard.isEmpty()) {
-      return unheard;
-    }
-    checking = null;
-    record(term, known, seen.stream().mapToLong(MetadataVersion::term).max().orElse(0));
-    return List.of();
+    return wait;
+  }
+
+  private boolean isGivenUp(String worker) {
+    return accepted || drained.contains(worker);
   }
 
   private List<Heartbeat> heardSinceElection() {
@@ -192,7 +192,7 @@ final class Takeover {
   }
 
   private void report() {
-    if (awaited.isEmpty()) {
+    if (awaited.equals(Wait.NONE)) {
       return;
     }
     LOG.warn("this controller {}", problem());
@@ -200,27 +200,39 @@ final class Takeover {
       Term idle = termOf(store.initial());
       idle.end();
       waiting = new RollbackCheck(idle, node.clock);
-      waiting.await(node.controllers.problem());
+      waiting.await(node.controllers.problem(), this::accept);
       begin.accept(idle, waiting);
     } else {
-      waiting.await(node.controllers.problem());
+      waiting.await(node.controllers.problem(), this::accept);
     }
   }
 
   /** What holds this controller up, in words that follow its name; or empty. */
   String problem() {
-    return awaited.isEmpty()
+    String workers = String.join(", ", awaited.workers);
+    if (awaited.operator) {
+      return "waits for an operator, since most of the controllers' state directories are empty or were copied, and the records that are left may lack confirmed writes. If you still have that state, put it back. Otherwise start every worker that still has its disk%s, and then run \"tessera accept-records\""
+          .formatted(workers.isEmpty() ? "" : " (not heard yet: " + workers + ")");
+    }
+    return workers.isEmpty()
         ? ""
         : "waits for %s, which may hold records that the controllers have lost, or know of some. Start every worker that still has its disk, named here or not. Only then, if one's disk is gone for good, say so with \"tessera drain NAME\""
-            .formatted(String.join(", ", awaited));
+            .formatted(workers);
+  }
+
+  private void accept() {
+    if (!accepted) {
+      accepted = true;
+      LOG.warn("an operator has accepted the records, though they may lack confirmed writes");
+    }
   }
 
   /** Takes an operator's word that a worker's disk is gone. Returns whether it was awaited. */
   boolean drain(String worker) {
-    if (awaited.contains(worker) && drained.add(worker)) {
+    if (awaited.workers.contains(worker) && drained.add(worker)) {
       LOG.warn("{} is awaited no longer, since an operator has drained it", worker);
     }
-    return awaited.contains(worker);
+    return awaited.workers.contains(worker);
   }
 
   /** The term is over. */

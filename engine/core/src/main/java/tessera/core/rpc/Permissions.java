@@ -38,7 +38,7 @@ public final class Permissions {
       case Request.PutJar _, Request.ReadJar _, Request.Profile _ -> Role.SUBMIT;
       case Request.Drain _, Request.GiveNotice _, Request.Revoke _, Request.ListRevoked _ ->
           Role.NODE;
-      case Request.ChangeToken _, Request.ReadTokenSalt _ -> Role.NODE;
+      case Request.ChangeToken _, Request.ReadTokenSalt _, Request.AcceptRecords _ -> Role.NODE;
       case Request.ListTables _,
           Request.DescribeTable _,
           Request.ListVersions _,

@@ -1,7 +1,6 @@
 package tessera.core.upgrade;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.core.metadata.KnownDisks;
@@ -17,14 +16,18 @@ import tessera.protocol.Message.Heartbeat;
 public final class UnnamedDisks {
   private UnnamedDisks() {}
 
-  /** The workers that a leader must still hear, if these disks vote, of so many controllers. */
-  public static List<String> awaitedWorkers(
-      Term term, Map<String, Long> voting, int count, List<Heartbeat> heard) {
-    if (term.inherits(KnownDisks.KEY)
-        || voting.isEmpty()
-        || voting.values().stream().filter(KnownDisks::predatesFormat10).count() > count / 2) {
-      return List.of();
-    }
+  /** Whether the records are of such a format. */
+  public static boolean areIn(Term term) {
+    return !term.inherits(KnownDisks.KEY) && term.inherits(Term.HEAD);
+  }
+
+  /** Whether they are of format 8, of which {@link WitnessRecords} finds every confirmed write. */
+  public static boolean hadWitnesses(Term term) {
+    return term.inherits(Roster.KEY);
+  }
+
+  /** The recorded workers that a leader has yet to hear. */
+  public static List<String> awaitedWorkers(Term term, List<Heartbeat> heard) {
     Set<String> awaited = new TreeSet<>();
     term.inherited(Membership.KEY, Membership.Recorded.class)
         .ifPresent(recorded -> awaited.addAll(recorded.workers()));

@@ -12,6 +12,7 @@ import org.apache.zookeeper.util.ServiceUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.metadata.Provenance;
 import tessera.core.spi.MetadataStore.Copies;
 import tessera.net.LoopScheduler;
 import tessera.net.NettyNetwork;
@@ -162,9 +163,14 @@ public final class EmbeddedEnsemble implements Ensemble {
 
   @Override
   public Map<String, Long> disks() {
-    Map<String, Long> disks = new TreeMap<>();
-    guard.servingDisks().forEach((each, disk) -> disks.put(controllers().get(each), disk));
-    return disks;
+    return byAddress(guard.servingDisks());
+  }
+
+  private <T> Map<String, T> byAddress(Map<Integer, T> byId) {
+    List<String> addresses = controllers();
+    Map<String, T> found = new TreeMap<>();
+    byId.forEach((each, value) -> found.put(addresses.get(each), value));
+    return found;
   }
 
   @Override
@@ -173,8 +179,10 @@ public final class EmbeddedEnsemble implements Ensemble {
   }
 
   @Override
-  public boolean missedNoWrite() {
-    return guard.leases.coverAllWrites(guard.servingDisks().keySet());
+  public Map<String, Provenance> provenance() {
+    Map<Integer, Provenance> all = new TreeMap<>();
+    guard.servingProofs().forEach((each, proofs) -> all.put(each, new Provenance(byAddress(proofs.sources()), proofs.leases().stream().map(this::byAddress).toList())));
+    return byAddress(all);
   }
 
   @Override

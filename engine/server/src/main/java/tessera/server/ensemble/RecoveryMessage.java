@@ -42,6 +42,7 @@ final class RecoveryMessage {
    * @param insisting whether it counts no write as done on two disks; see {@link Growth}
    * @param memberState empty if the member cannot read its disk
    * @param disk its {@link DiskId}
+   * @param proofs what it can prove about its records
    * @param held the asker's quorum constraint, if the member holds one
    * @param lacks a version that the member's history is known to lack
    * @param supplies whether it has the one that the asker lacks
@@ -54,6 +55,7 @@ final class RecoveryMessage {
       boolean insisting,
       Optional<MemberState> memberState,
       long disk,
+      VoteGuard.Proofs proofs,
       Optional<QuorumConstraint> held,
       Optional<MetadataVersion> lacks,
       boolean supplies,

@@ -199,9 +199,9 @@ final class RecoveryRequester {
           if (honoured
               && (answer.lacks().isEmpty() || (guard.memberState().isPresent() && !givesWay))) {
             guard.hear(id, answer.memberState().orElseThrow());
-            guard.hearOfDisk(id, answer.disk());
+            guard.hearOfDisk(id, answer.disk(), answer.proofs());
             if (answer.leased() && guard.servesWith(id)) {
-              guard.leases.granted(id, askedNanos);
+              guard.leases.granted(id, answer.disk(), askedNanos);
             }
           }
         }

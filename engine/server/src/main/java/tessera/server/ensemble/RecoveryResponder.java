@@ -61,6 +61,7 @@ final class RecoveryResponder implements Network.Receiver {
           guard.insisting || guard.members() > 3,
           guard.memberState().filter(_ -> !guard.diskHung),
           guard.disk.getAsLong(),
+          guard.ownProofs(),
           Optional.ofNullable(constraints.get(asker)),
           guard.ancestry.lacks(),
           request.lacks().filter(guard.ancestry::supplies).isPresent(),

@@ -1,6 +1,7 @@
 package tessera.server.ensemble;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,6 +44,11 @@ final class VoteGuard {
   private int members;
   private final Map<Integer, MemberState> heard = new TreeMap<>();
   private final Map<Integer, Long> disks = new TreeMap<>();
+  private final Map<Integer, Proofs> proofs = new TreeMap<>();
+
+  /** The disks whose writes the first leader that this member served with was seen to have. */
+  private Map<Integer, Long> sources = Map.of();
+
   private long incarnation = ThreadLocalRandom.current().nextLong();
   private boolean outgrown;
   private @Nullable MemberState own;
@@ -91,10 +97,14 @@ final class VoteGuard {
    * write that this member may have acknowledged. It counts only while all of them hold it. They
    * keep it in memory only, because any disk might be rolled back.
    *
-   * @param disk present if the promise ends once the partners' ports refuse connections. A firewall
-   *     can feign that, so it then counts only while this member still has that {@link DiskId}
+   * @param disk the {@link DiskId} with which it was given
+   * @param revocable whether the promise ends once the partners' ports refuse connections. A
+   *     firewall can feign that, so it then counts only while this member still has that disk
    */
-  record QuorumConstraint(List<Integer> partners, LogPosition from, Optional<Long> disk) {}
+  record QuorumConstraint(List<Integer> partners, LogPosition from, long disk, boolean revocable) {}
+
+  /** A {@link tessera.core.metadata.Provenance}, by the members' ids. */
+  record Proofs(Map<Integer, Long> sources, List<Map<Integer, Long>> leases) {}
 
   VoteGuard(int self, int members) {
     this.self = self;
@@ -122,6 +132,7 @@ final class VoteGuard {
     ancestry = Ancestry.NONE;
     caughtUp = false;
     heard.clear();
+    sources = Map.of();
     held.clear();
   }
 
@@ -141,8 +152,9 @@ final class VoteGuard {
     notifyAll();
   }
 
-  synchronized void hearOfDisk(int member, long id) {
+  synchronized void hearOfDisk(int member, long id, Proofs theirs) {
     disks.put(member, id);
+    proofs.put(member, theirs);
   }
 
   /**
@@ -153,6 +165,24 @@ final class VoteGuard {
     Map<Integer, Long> serving = new TreeMap<>(disks);
     serving.keySet().removeIf(member -> !servesWith(member));
     serving.put(self, disk.getAsLong());
+    return serving;
+  }
+
+  synchronized Proofs ownProofs() {
+    List<Map<Integer, Long>> covered = new ArrayList<>();
+    for (Map<Integer, Long> others : leases.coveredSince(servingDisks().keySet())) {
+      Map<Integer, Long> all = new TreeMap<>(others);
+      all.put(self, disk.getAsLong());
+      covered.add(all);
+    }
+    return new Proofs(sources, covered);
+  }
+
+  /** Those of the members that have the {@link #servingDisks}. */
+  synchronized Map<Integer, Proofs> servingProofs() {
+    Map<Integer, Proofs> serving = new TreeMap<>(proofs);
+    serving.keySet().removeIf(member -> !servesWith(member));
+    serving.put(self, ownProofs());
     return serving;
   }
 
@@ -218,8 +248,15 @@ final class VoteGuard {
   /** Waits a little for fresh answers, then says whether to act on the outcome of an election. */
   synchronized boolean mayAccept(int elected, Duration patience) throws InterruptedException {
     leader = elected;
-    return await(
-        patience, () -> meetsConstraint() && (caughtUp || (heardEnough() && leaderHasAll())));
+    boolean accepted =
+        await(patience, () -> meetsConstraint() && (caughtUp || (heardEnough() && leaderHasAll())));
+    if (accepted && !caughtUp) {
+      Map<Integer, Long> reached = new TreeMap<>(disks);
+      reached.keySet().retainAll(heard.keySet());
+      constraint().filter(this::isHeld).ifPresent(given -> reached.put(self, given.disk()));
+      sources = reached;
+    }
+    return accepted;
   }
 
   /** The highest epoch that this member may have promised to follow and then forgotten. */
@@ -255,12 +292,13 @@ final class VoteGuard {
   }
 
   private boolean heardEnough() {
-    QuorumConstraint given = constraint;
-    return needsNoPartners()
-        || (given != null
-            && given.disk().stream().allMatch(id -> id == disk.getAsLong())
-            && given.partners().stream()
-                .allMatch(each -> heard.containsKey(each) && given.equals(held.get(each))));
+    return needsNoPartners() || constraint().filter(this::isHeld).isPresent();
+  }
+
+  private boolean isHeld(QuorumConstraint given) {
+    return (!given.revocable() || given.disk() == disk.getAsLong())
+        && given.partners().stream()
+            .allMatch(each -> heard.containsKey(each) && given.equals(held.get(each)));
   }
 
   private boolean needsNoPartners() {
@@ -307,22 +345,23 @@ final class VoteGuard {
       return;
     }
     long epoch = own.promisedEpoch();
-    Optional<Long> id = silent && members > 3 ? Optional.of(disk.getAsLong()) : Optional.empty();
+    long id = disk.getAsLong();
+    boolean revocable = silent && members > 3;
     inherited = false;
     if (partners.contains(leader)) {
-      constraint = new QuorumConstraint(partners, new LogPosition(epoch, 0), id);
+      constraint = new QuorumConstraint(partners, new LogPosition(epoch, 0), id, revocable);
     } else if (leader == self) {
       // Bind first and look second, so that no proposal slips between the two.
-      constraint = new QuorumConstraint(partners, LogPosition.allOf(epoch), id);
+      constraint = new QuorumConstraint(partners, LogPosition.allOf(epoch), id, revocable);
       constraint =
-          new QuorumConstraint(partners, new LogPosition(epoch, lastProposed.getAsLong()), id);
+          new QuorumConstraint(partners, new LogPosition(epoch, lastProposed.getAsLong()), id, revocable);
     }
   }
 
   /** Takes the members whose processes have ended, and so hold no constraint any more. */
   synchronized void outlive(List<Integer> ended) {
     QuorumConstraint given = constraint;
-    if (given != null && given.disk().isPresent() && ended.containsAll(given.partners())) {
+    if (given != null && given.revocable() && ended.containsAll(given.partners())) {
       constraint = null;
     }
   }

@@ -3,8 +3,10 @@ package tessera.server.ensemble;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Tells one member of three that it has missed no write, though both others have lost their disks.
@@ -31,11 +33,20 @@ final class WriteLeases {
   private final Map<Integer, Long> leasedNanos = new HashMap<>();
   private final Set<Integer> leasing = new HashSet<>();
 
-  /** The incarnations that have asked since a member ended. */
-  private final Map<Integer, Set<Long>> successors = new HashMap<>();
+  private final Map<Integer, Long> disks = new HashMap<>();
+  private final Map<Integer, Ending> endings = new TreeMap<>();
+
+  /**
+   * The end of a member's process.
+   *
+   * @param disks those with which the two had given their leases
+   * @param successors the incarnations that have asked since
+   */
+  private record Ending(Map<Integer, Long> disks, Set<Long> successors) {}
 
   /** Takes a lease, which runs from the time at which it was asked for. */
-  synchronized void granted(int member, long askedNanos) {
+  synchronized void granted(int member, long disk, long askedNanos) {
+    disks.put(member, disk);
     leasedNanos.put(member, askedNanos);
     leasing.add(member);
   }
@@ -44,27 +55,33 @@ final class WriteLeases {
   synchronized void ended(int member, long nowNanos) {
     if (leasing.remove(member)
         && leasedNanos.values().stream().filter(at -> nowNanos - at < TRUSTED_NANOS).count() == 2) {
-      successors.put(member, new HashSet<>());
+      endings.put(member, new Ending(Map.copyOf(disks), new HashSet<>()));
     }
   }
 
   synchronized void asked(int member, long incarnation) {
-    Set<Long> seen = successors.get(member);
-    if (seen != null && seen.add(incarnation) && seen.size() > 1) {
-      successors.remove(member);
+    Ending ending = endings.get(member);
+    if (ending != null && ending.successors.add(incarnation) && ending.successors.size() > 1) {
+      endings.remove(member);
     }
   }
 
-  /** Whether every write that is done is with this member or with those that serve beside it. */
-  synchronized boolean coverAllWrites(Set<Integer> serving) {
-    return serving.stream()
-        .anyMatch(member -> !successors.getOrDefault(member, Set.of()).isEmpty());
+  /**
+   * Pairs of disks that the other two had. Every write that has been done since is with this member
+   * or with those that serve beside it. Leases say nothing of writes that were lost before.
+   */
+  synchronized List<Map<Integer, Long>> coveredSince(Set<Integer> serving) {
+    return endings.entrySet().stream()
+        .filter(each -> serving.contains(each.getKey()) && !each.getValue().successors.isEmpty())
+        .map(each -> each.getValue().disks)
+        .toList();
   }
 
   /** This member no longer trusts its own disk. */
   synchronized void clear() {
     leasedNanos.clear();
     leasing.clear();
-    successors.clear();
+    disks.clear();
+    endings.clear();
   }
 }

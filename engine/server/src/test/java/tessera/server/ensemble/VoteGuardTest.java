@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -202,6 +203,38 @@ class VoteGuardTest {
   }
 
   @Test
+  void sourcesAreTheDisksThatWereHeardBeforeTheFirstElection() throws Exception {
+    guard.setState(atRest(0, 0));
+    guard.hear(1, atRest(1, 7));
+    guard.hearOfDisk(1, 11, guard.ownProofs());
+    assertThat(consents(guard, 1)).isFalse();
+    assertThat(guard.ownProofs().sources()).isEmpty();
+    guard.hear(2, atRest(1, 5));
+    guard.hearOfDisk(2, 12, guard.ownProofs());
+    assertThat(consents(guard, 1)).isTrue();
+    guard.setState(following(2));
+    guard.hearOfDisk(2, 22, guard.ownProofs());
+    assertThat(consents(guard, 1)).isTrue();
+
+    assertThat(guard.ownProofs().sources()).isEqualTo(Map.of(1, 11L, 2, 12L));
+    guard.restart();
+    assertThat(guard.ownProofs().sources()).isEmpty();
+  }
+
+  @Test
+  void inheritedConstraintMakesTheLostDiskASource() throws Exception {
+    guard.disk = () -> 20;
+    guard.setState(atRest(0, 0));
+    guard.hearOfHold(
+        1, Optional.of(new VoteGuard.QuorumConstraint(List.of(1), LogPosition.START, 10, false)));
+    guard.hear(1, atRest(1, 7));
+    guard.hearOfDisk(1, 11, guard.ownProofs());
+
+    assertThat(consents(guard, 1)).isTrue();
+    assertThat(guard.ownProofs().sources()).isEqualTo(Map.of(0, 10L, 1, 11L));
+  }
+
+  @Test
   void holdRequestArrivingAfterItsReleaseIsIgnored() {
     guard.setState(leading(1));
     RecoveryResponder responder = new RecoveryResponder(guard, () -> new Acknowledgements(3));
@@ -226,7 +259,7 @@ class VoteGuardTest {
 
   private static Optional<VoteGuard.QuorumConstraint> constraint(
       LogPosition from, Integer... partners) {
-    return Optional.of(new VoteGuard.QuorumConstraint(List.of(partners), from, Optional.empty()));
+    return Optional.of(new VoteGuard.QuorumConstraint(List.of(partners), from, 0, false));
   }
 
   private static boolean consents(VoteGuard guard, int leader) throws InterruptedException {

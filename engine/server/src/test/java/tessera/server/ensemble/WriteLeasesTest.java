@@ -2,6 +2,7 @@ package tessera.server.ensemble;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,8 +15,8 @@ class WriteLeasesTest {
 
   @BeforeEach
   void takeBothLeases() {
-    leases.granted(1, 0);
-    leases.granted(2, 0);
+    leases.granted(1, 11, 0);
+    leases.granted(2, 12, 0);
   }
 
   @Test
@@ -24,20 +25,29 @@ class WriteLeasesTest {
     leases.ended(1, LATER);
     leases.asked(1, 77);
     leases.asked(1, 77);
-    assertThat(leases.coverAllWrites(ALL)).isTrue();
-    assertThat(leases.coverAllWrites(Set.of(0, 2))).isFalse();
+    assertThat(leases.coveredSince(ALL)).containsExactly(Map.of(1, 11L, 2, 12L));
+    assertThat(leases.coveredSince(Set.of(0, 2))).isEmpty();
 
     leases.asked(1, 78);
-    assertThat(leases.coverAllWrites(ALL)).isFalse();
+    assertThat(leases.coveredSince(ALL)).isEmpty();
+  }
+
+  @Test
+  void writesAreCoveredSinceTheDisksThatGaveTheLeases() {
+    leases.ended(1, 1);
+    leases.asked(1, 77);
+    leases.granted(1, 21, 2);
+
+    assertThat(leases.coveredSince(ALL)).containsExactly(Map.of(1, 11L, 2, 12L));
   }
 
   @Test
   void endAfterEitherLeaseProvesNothing() {
-    leases.granted(1, LATER);
+    leases.granted(1, 11, LATER);
     leases.ended(1, LATER);
     leases.asked(1, 77);
 
-    assertThat(leases.coverAllWrites(ALL)).isFalse();
+    assertThat(leases.coveredSince(ALL)).isEmpty();
   }
 
   @Test
@@ -46,6 +56,6 @@ class WriteLeasesTest {
     leases.clear();
     leases.asked(1, 77);
 
-    assertThat(leases.coverAllWrites(ALL)).isFalse();
+    assertThat(leases.coveredSince(ALL)).isEmpty();
   }
 }

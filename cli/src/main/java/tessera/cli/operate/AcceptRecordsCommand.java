@@ -1,0 +1,23 @@
+package tessera.cli.operate;
+
+import picocli.CommandLine.Command;
+import tessera.cli.command.ClusterAction;
+import tessera.client.ProtocolClient;
+
+/** {@code tessera accept-records}. */
+@Command(
+    name = "accept-records",
+    description = {
+      "Has a cluster that lost most controllers' disks go on from the records that are left.",
+      "Run it when status asks for it, once every worker that still has its disk is started.",
+      "What was confirmed while the remaining controllers were away is given up.",
+      "It changes nothing in a cluster that does not wait."
+    },
+    footer = {"%nExample:", "  tessera accept-records --cluster prod"})
+public final class AcceptRecordsCommand extends ClusterAction {
+  @Override
+  protected void perform(ProtocolClient client) {
+    client.acceptRecords();
+    System.err.println("The cluster goes on from the controllers' present records.");
+  }
+}
