@@ -54,6 +54,10 @@ class Commands:
             return {"controllers": [], "workers": [], "jobs": []}
         return json.loads(result.stdout)
 
+    def accept_records(self, seconds=60):
+        """Ends the wait for an operator, if there is one. Returns whether a leader is then at work."""
+        return self.run("accept-records", "--timeout", seconds).returncode == 0
+
     def job(self, name):
         return next((job for job in self.status()["jobs"] if job["name"] == name), {})
 

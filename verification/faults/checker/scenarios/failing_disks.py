@@ -146,6 +146,10 @@ def _lose_two_controller_disks(setting, controllers, asleep):
             hold(faults.kill(lost, draw, "empty"), 0)
         claim = cluster.recorder.claim
         claim("progress", answer.get("saved") == 1, f"it is saved: {answer}")
+        if controllers == 3 and not asleep:
+            # The third restarted too, and so cannot show that it missed nothing.
+            claim("controllers-forget", commands.get(99, 20) is None, "an operator is awaited")
+            claim("progress", commands.accept_records(), "the records are accepted")
         value = commands.get(99, 60)
         if controllers - asleep < 3:
             claim("controllers-forget", value is None, f"no older value is given: {value}")

@@ -262,6 +262,7 @@ def growth_with_lost_disks(setting):
             next(steps)
             time.sleep(draw.uniform(0, 3))
             hold(faults.kill(draw.sample(growth.old, 2), draw, draw.choice(DAMAGES[:2])), 0)
+            _accept_records(cluster)
             _lose_the_first_three(growth, traffic, faults, draw)
 
 
@@ -283,7 +284,13 @@ def growth_with_lost_stragglers(setting):
             first = wait_until(changed, SECONDS_TO_RESUME, 0.002)[0]
             wait_until(lambda: len(changed()) > 1, 1, 0.002)
             hold(faults.kill([each for each in growth.old if each is not first], draw, "empty"), 0)
+            _accept_records(cluster)
             _lose_the_first_three(growth, traffic, faults, draw)
+
+
+def _accept_records(cluster):
+    """Until the five have had a leader, the records know only one of their disks."""
+    cluster.recorder.claim("progress", cluster.commands.accept_records(), "the records are accepted")
 
 
 def _lose_the_first_three(growth, traffic, faults, draw):

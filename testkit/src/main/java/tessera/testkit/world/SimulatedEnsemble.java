@@ -191,7 +191,8 @@ public final class SimulatedEnsemble {
     Map<String, Provenance> all = new TreeMap<>();
     members.forEach(
         (controller, member) -> {
-          if (members.size() == 3 && member.survivor.filter(SimulatedProcess::running).isPresent()) {
+          if (members.size() == 3
+              && member.survivor.filter(SimulatedProcess::running).isPresent()) {
             all.put(controller.address(), new Provenance(Map.of(), List.copyOf(member.leases)));
           }
         });

@@ -65,7 +65,9 @@ record DiskCheck(boolean intact, boolean needsOperator, List<String> workers) {
             !explained && !UnnamedDisks.hadWitnesses(term),
             UnnamedDisks.awaitedWorkers(term, heard))
         : new DiskCheck(
-            false, !explained, (leased ? known.withoutReplaced(heard) : known).workersBesides(heard));
+            false,
+            !explained,
+            (leased ? known.withoutReplaced(heard) : known).workersBesides(heard));
   }
 
   /** Tells which disks the records know, of so many controllers. */

@@ -29,8 +29,9 @@ import tessera.protocol.Message.MetadataVersion;
  *                                         `--a worker has seen a later record--> halted
  * </pre>
  *
- * <p>Checking ends once the {@link DiskCheck} awaits nobody, however long that takes, or an operator
- * accepts the records. A leader that waits writes nothing, and only tells clients why it waits.
+ * <p>Checking ends once the {@link DiskCheck} awaits nobody, however long that takes, or an
+ * operator accepts the records. A leader that waits writes nothing, and only tells clients why it
+ * waits.
  *
  * <p>Nothing is done in a term before its first write. So every stamp is of a term in the lineage,
  * and what the term inherited is saved before any file is deleted because of it. A store that is in

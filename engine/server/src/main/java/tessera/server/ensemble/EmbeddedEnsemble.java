@@ -181,7 +181,15 @@ public final class EmbeddedEnsemble implements Ensemble {
   @Override
   public Map<String, Provenance> provenance() {
     Map<Integer, Provenance> all = new TreeMap<>();
-    guard.servingProofs().forEach((each, proofs) -> all.put(each, new Provenance(byAddress(proofs.sources()), proofs.leases().stream().map(this::byAddress).toList())));
+    guard
+        .servingProofs()
+        .forEach(
+            (each, proofs) ->
+                all.put(
+                    each,
+                    new Provenance(
+                        byAddress(proofs.sources()),
+                        proofs.leases().stream().map(this::byAddress).toList())));
     return byAddress(all);
   }
 

@@ -354,7 +354,8 @@ final class VoteGuard {
       // Bind first and look second, so that no proposal slips between the two.
       constraint = new QuorumConstraint(partners, LogPosition.allOf(epoch), id, revocable);
       constraint =
-          new QuorumConstraint(partners, new LogPosition(epoch, lastProposed.getAsLong()), id, revocable);
+          new QuorumConstraint(
+              partners, new LogPosition(epoch, lastProposed.getAsLong()), id, revocable);
     }
   }
 
