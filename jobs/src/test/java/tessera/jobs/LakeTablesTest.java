@@ -3,7 +3,6 @@ package tessera.jobs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -16,7 +15,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -180,27 +178,36 @@ class LakeTablesTest {
         .isEqualTo(rank("old.jsonl", LINKS));
   }
 
-  @Test
-  void twoCommitsOfOneNumberAreRefusedUnlessOneIsNamed() {
-    String won = nameAsACatalogDoes();
-    files.put(won.replace("-a", "-b"), files.get(won.replace("00008", "00007")));
+  @ParameterizedTest
+  @ValueSource(strings = {"00000-a.metadata.json", "v8.gz.metadata.json"})
+  void directoryWhoseVersionsAreNotAllNumberedOnceIsRefused(String other) {
+    files.put("iceberg2/metadata/" + other, files.get("iceberg2/metadata/v7.metadata.json"));
 
     assertThatThrownBy(() -> rank("iceberg2", LINKS)).hasMessageContaining("its catalog names");
-    assertThat(rank(won, LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
+    assertThat(rank("iceberg2/metadata/v8.metadata.json", LINKS))
+        .isEqualTo(rank("iceberg2.all", "--rows"));
   }
 
   @Test
-  void theDirectoryOfACatalogWithBranchesIsRefused() {
-    String latest = nameAsACatalogDoes();
-    assertThat(rank("iceberg2", LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
+  void commitThatWasNeverRenamedIsPassedOver() {
     files.put(
-        latest,
-        text(latest)
-            .replaceFirst("\"properties\" ?: ?\\{", "$0\"nessie.commit.id\":\"2e1c\",")
-            .getBytes(UTF_8));
+        "iceberg2/metadata/12345678-1111-4111-8111-11111111111a.metadata.json",
+        files.get("iceberg2/metadata/v7.metadata.json"));
 
-    assertThatThrownBy(() -> rank("iceberg2", LINKS)).hasMessageContaining("its catalog names");
-    assertThat(rank(latest, LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
+    assertThat(rank("iceberg2", LINKS)).isEqualTo(rank("iceberg2.all", "--rows"));
+  }
+
+  @Test
+  void directoryWithTwoLogsIsRefusedUnlessOneIsNamed() {
+    Map.copyOf(files)
+        .forEach(
+            (name, bytes) -> files.put(name.replaceFirst("^(delta|iceberg2)/", "both/"), bytes));
+
+    assertThatThrownBy(() -> rank("both", LINKS))
+        .hasMessageContainingAll("both/_delta_log", "both/metadata/*.metadata.json");
+    assertThat(rank("both/_delta_log", LINKS)).isEqualTo(rank("delta.all", "--rows"));
+    assertThat(rank("both/metadata/v8.metadata.json", LINKS))
+        .isEqualTo(rank("iceberg2.all", "--rows"));
   }
 
   @ParameterizedTest
@@ -233,13 +240,15 @@ class LakeTablesTest {
 
   /** Its files are the same whether or not the writer lived to tell the catalog. */
   @Test
-  @Tag("known-bug")
   void aCommitThatNeverReachedTheCatalogIsNotRead() {
-    String namedByCatalog = nameAsACatalogDoes().replace("00008", "00007");
-    Map<String, String> committed = rank(namedByCatalog, LINKS);
-    Map<String, String> found = rank("iceberg2", LINKS);
+    Map<String, String> committed = rank("iceberg2/metadata/v7.metadata.json", LINKS);
+    String latest = nameAsACatalogDoes();
 
-    assertThrows(AssertionError.class, () -> assertThat(found).isEqualTo(committed));
+    assertThatThrownBy(() -> rank("iceberg2", LINKS)).hasMessageContaining("its catalog names");
+    assertThat(rank(latest.replace("00008", "00007"), LINKS)).isEqualTo(committed);
+    assertThat(rank(latest, LINKS))
+        .isEqualTo(rank("iceberg2.all", "--rows"))
+        .isNotEqualTo(committed);
   }
 
   /** Returns the latest file of metadata. */

@@ -127,13 +127,7 @@ class LinkRulesTest {
       2027/1/9 9:00 | 2027/1/10 8:00
       2027-01-04-10 | 2027-01-04-21
       2027-01-04-100000 | 2027-01-04-210000
-      2027-01-04T10:00:00Z-b1 | 2027-01-05T10:00:00Z-a2
       2027-01-04-10:00:00 | 2027-01-04 11:00:00
-      2027-10-31 02:30:00 CEST | 2027-10-31 02:10:00 CET
-      2027-01-04 10:00:00 PST | 2027-07-04 10:00:00 PDT
-      2027-10-31 01:30:00 BST | 2027-10-31 01:10:00 GMT
-      9e10 | 9f00
-      0099 | 00a0
       5000 | 1e5
       """)
   void timesCompareAsTimesHoweverTheyAreWritten(String earlier, String later) {
@@ -149,12 +143,38 @@ class LinkRulesTest {
   @CsvSource({
     "12/31/2026, 01/02/2027",
     "Jan 5 2027, Feb 5 2027",
-    "1e10, 2000",
+    "2027-10-31 02:30:00 CEST, 2027-10-31 02:10:00 CET",
+    "2027-10-31 01:30:00 BST, 2027-10-31 01:10:00 GMT",
+    "2027-01-04 11:00 AM, 2027-01-04 01:00 PM",
     "2027-11-07 01:30 PDT, 2027-11-07 01:10 PST"
   })
   void timesWhoseOrderIsUnclearAreRefused(String earlier, String later) {
     assertThatThrownBy(() -> timesCompareAsTimesHoweverTheyAreWritten(earlier, later))
-        .hasMessageContaining("whose order is not clear");
+        .hasMessageContaining("is not ISO 8601");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9e10, 9f00, CAST(at AS VARCHAR)",
+    "0099, 00a0, CAST(at AS VARCHAR)",
+    "2027-01-04T10:00:00Z-b1, 2027-01-05T10:00:00Z-a2, CAST(at AS VARCHAR)",
+    "2027-01-04 10:00:00 PST, 2027-07-04 10:00:00 PDT, CAST(at AS VARCHAR)",
+    "never, 2027-01-04, TRY_CAST(at AS TIMESTAMP)",
+    "inf, 2027-01-04, TRY_CAST(at AS TIMESTAMP)",
+    "n/a, -5, TRY_CAST(at AS DECIMAL)"
+  })
+  void columnOfMixedKindsNeedsACast(String earlier, String later, String cast) {
+    assertThatThrownBy(() -> timesCompareAsTimesHoweverTheyAreWritten(earlier, later))
+        .hasMessageContaining("--latest-by '" + cast + "'");
+
+    assertSame(
+        tester.run(
+            PageRank::new,
+            "--input=log.csv",
+            "--header",
+            "--columns=src,dst",
+            "--latest-by=" + cast),
+        tester.run(PageRank::new, "--input=clean"));
   }
 
   @ParameterizedTest
@@ -295,7 +315,7 @@ class LinkRulesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"--latest-by=2", "--where=\"2\">\"3\""})
+  @CsvSource({"--latest-by=2", "--where=CAST(\"2\"AS\tVARCHAR)>\"3\""})
   void bytesThatAreNotUtf8AreComparedAsTheyAre(String rule) {
     tester.file(
         "log.csv", "1,4,\200z,\201\n1,5,\220a,\201b\n".getBytes(StandardCharsets.ISO_8859_1));

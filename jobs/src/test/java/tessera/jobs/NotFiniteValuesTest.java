@@ -1,10 +1,10 @@
 package tessera.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.Set;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.jobs.pagerank.PageRank;
@@ -23,7 +23,9 @@ class NotFiniteValuesTest {
     "inf, Infinity, 2 3",
     "-Infinity, -5, 3",
     "5, +inf, 3",
-    "name, nano, 3"
+    "name, nano, 3",
+    "Ann, Nan, 3",
+    "inf, pro, 3"
   })
   void nanIsAsEarlyAsNull(String first, String second, String targets) {
     assertThat(
@@ -40,10 +42,12 @@ class NotFiniteValuesTest {
     "NaN, 5, a > b OR a <= b OR a = b, false",
     "5, nan, a < b, false",
     "-inf, -5, a < b, true",
-    "nan, eng, a > b AND a = 'nan' AND a <> 'NaN', true"
+    "NaN, 5, a = a, false",
+    "nan, inf, a > b, false",
+    "inf, Infinity, a = b, true"
   })
-  void fieldsOfCsvAreComparedAsNumbers(String a, String b, String condition, boolean holds) {
-    assertThat(keeps(a, b, condition)).isEqualTo(holds);
+  void twoFieldsOfCsvAreNumbersOnlyByACast(String a, String b, String condition, boolean holds) {
+    assertThat(keepsAs("DECIMAL", a, b, condition)).isEqualTo(holds);
   }
 
   @ParameterizedTest
@@ -52,19 +56,17 @@ class NotFiniteValuesTest {
     "Nan, Nan, a <> b, false",
     "inf, Infinity, a = b, false",
     "Inf, Nan, a < b, true",
-    "-inf, inf, a < b AND b = b, true"
+    "-inf, inf, a < b AND a = a, true",
+    "nan, eng, a > b AND a = 'nan' AND a <> 'NaN', true"
   })
-  void twoWordsOfCsvAreText(String a, String b, String condition, boolean holds) {
-    assertThat(keeps(a, b, condition)).isEqualTo(holds);
+  void twoFieldsOfCsvAreTextOnlyByACast(String a, String b, String condition, boolean holds) {
+    assertThat(keepsAs("VARCHAR", a, b, condition)).isEqualTo(holds);
   }
 
-  /** Passes only while its bug shows. As doubles, each would give the opposite. */
-  @ParameterizedTest
-  @Tag("known-bug")
-  @CsvSource({"NaN, 5, a = a, true", "nan, inf, a > b, true", "inf, Infinity, a = b, false"})
-  void twoFieldsWithoutDigitsAreComparedAsNumbers(
-      String a, String b, String condition, boolean holdsAsText) {
-    assertThat(keeps(a, b, condition)).isEqualTo(holdsAsText);
+  private static boolean keepsAs(String type, String a, String b, String condition) {
+    String cast = "CAST(a AS %s)".formatted(type);
+    assertThatThrownBy(() -> keeps(a, b, condition)).hasMessageContaining(cast);
+    return keeps(a, b, condition.replaceAll("\\ba\\b", cast));
   }
 
   private static boolean keeps(String a, String b, String condition) {

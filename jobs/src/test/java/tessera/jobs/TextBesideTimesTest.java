@@ -1,8 +1,8 @@
 package tessera.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -14,23 +14,28 @@ class TextBesideTimesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {"Sale ends May 5", "May 5", "10am", "01/02/2028", "2027-01-04 10:00 Meeting"})
-  void anyTextIsTestedForEquality(String field) {
-    assertThat(keeps(field, "a != '2027-01-05' AND '2027-01-05' <> a")).isTrue();
-    assertThat(keeps(field, "a = '2027-01-05' OR a IN ('2027-01-06', '2027-01-07')")).isFalse();
+  void anyTextIsTestedForEqualityByACast(String field) {
+    assertThat(keepsAsText(field, "a != '2027-01-05' AND '2027-01-05' <> a")).isTrue();
+    assertThat(keepsAsText(field, "a = '2027-01-05' OR a IN ('2027-01-06', '2027-01-07')"))
+        .isFalse();
   }
 
   @ParameterizedTest
   @CsvSource({"Sale ends May 5, true", "Open until 10:30 pm, true", "1-2-34 Shibuya, false"})
-  void proseIsOrderedAsText(String field, boolean isGreater) {
-    assertThat(keeps(field, "a > '2027-01-05'")).isEqualTo(isGreater);
+  void proseIsOrderedAsTextByACast(String field, boolean isGreater) {
+    assertThat(keepsAsText(field, "a > '2027-01-05'")).isEqualTo(isGreater);
   }
 
-  /** Passes only while its bug shows. */
   @ParameterizedTest
-  @Tag("known-bug")
   @ValueSource(strings = {"2027-01-04 16:00:00 PST", "Jan 5 2027"})
-  void timeThatCannotBeReadEqualsItsOtherSpelling(String field) {
-    assertThat(keeps(field, "a = '2027-01-05'")).isFalse();
+  void timeThatCannotBeReadIsABadRecordBesideATime(String field) {
+    assertThatThrownBy(() -> keeps(field, "a = '2027-01-05'"))
+        .hasMessageContainingAll("log.csv:2", "expected a time");
+  }
+
+  private static boolean keepsAsText(String field, String condition) {
+    assertThatThrownBy(() -> keeps(field, condition)).hasMessageContaining("CAST(a AS VARCHAR)");
+    return keeps(field, condition.replaceAll("\\ba\\b", "CAST(a AS VARCHAR)"));
   }
 
   private static boolean keeps(String field, String condition) {

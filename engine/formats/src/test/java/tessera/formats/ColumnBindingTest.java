@@ -141,7 +141,9 @@ class ColumnBindingTest {
             Map.of("src", 1L, "dst", 2L, "a", 9L, "b", 10L, "f", 0.1f),
             Map.of("src", 3L, "dst", 4L, "a", 100L, "b", 20L, "f", 0.7f)));
 
-    for (String condition : List.of("a > b", "least(a, b) = 20", "f >= 0.7", "f > 0.1")) {
+    String a = format.equals("csv") ? "CAST(a AS BIGINT)" : "a";
+    for (String condition :
+        List.of(a + " > b", "least(" + a + ", b) = 20", "f >= 0.7", "f > 0.1")) {
       assertThat(graph("--header", "--where=" + condition))
           .as(condition)
           .containsExactly("3", "3>4", "4");
@@ -156,7 +158,9 @@ class ColumnBindingTest {
     Files.writeString(directory.resolve("1.csv"), "src,dst,v,w,code\n1,1.0,007,7,timeout\n");
 
     assertThat(
-            graph("--header", "--where=code = 'timeout' AND v <> w AND w <> '7.0' AND src <> dst"))
+            graph(
+                "--header",
+                "--where=code = 'timeout' AND CAST(v AS VARCHAR) <> w AND w <> '7.0' AND src <> dst"))
         .containsExactly("1", "1.0", "1>1.0", "a", "a>b", "b");
   }
 
@@ -227,7 +231,7 @@ class ColumnBindingTest {
     json("dt=20270103/0", "{'src':1,'dst':2,'millis':1798934400000}\n");
 
     assertThatThrownBy(() -> graph("--columns=src,dst", "--where=" + column + " >= '2027-01-04'"))
-        .hasMessageContaining("two numbers or two times");
+        .hasMessageContaining("expected a time");
   }
 
   @Test

@@ -88,9 +88,11 @@ class SameAnswerAsSqlTest {
                         condition(LINKS + ".", OF_LINK, 1),
                         random.nextInt(4) > 0 ? "FALSE" : test("", OF_PAGE))
                 : "TRUE";
-        Set<String> expected = select(sql, ofPage, ofLink);
-        String where = "--where=%s AND %s".formatted(ofPage, ofLink);
+        Set<String> expected = select(sql, withoutCasts(ofPage), withoutCasts(ofLink));
+        String cast = "--where=%s AND %s".formatted(ofPage, ofLink);
         for (Path input : inputs) {
+          // Only CSV and TSV state no types, but a CAST must do no harm to the others beside them.
+          String where = input.getFileName().toString().contains("sv") ? cast : withoutCasts(cast);
           assertThat(
                   Read.graph(
                       input,
@@ -177,10 +179,23 @@ class SameAnswerAsSqlTest {
     return pick(patterns)
         .formatted(
             prefix + column.name(),
-            prefix + other.name(),
+            "CAST(%s AS %s)".formatted(prefix + other.name(), castOf(type)),
             constant(type),
             constant(type),
             pick(List.of("=", "<>", "<", "<=", ">", ">=")));
+  }
+
+  private static String castOf(TableWriter.Type type) {
+    return switch (type) {
+      case STRING -> "VARCHAR";
+      case BOOLEAN -> "BOOLEAN";
+      case TIME -> "TIMESTAMP";
+      default -> "DECIMAL";
+    };
+  }
+
+  private static String withoutCasts(String condition) {
+    return condition.replaceAll("CAST\\((\\S+) AS \\w+\\)", "$1");
   }
 
   private String constant(TableWriter.Type type) {

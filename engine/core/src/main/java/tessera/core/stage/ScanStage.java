@@ -198,6 +198,13 @@ public final class ScanStage {
     return new ScanStage(stages, Stage.of(kind, command, 0), scan, unread).stage;
   }
 
+  /** Runs a stage from {@link #alongside}, and gives what each task's reader finished with. */
+  public static List<byte[]> summariesOf(Stages stages, Stage alongside) {
+    return stages.summaries(alongside).stream()
+        .map(bytes -> Wire.decode(Summary.class, bytes).own)
+        .toList();
+  }
+
   /** A task's splits, by their positions in the {@link #scan}. */
   public IntStream splitsOf(int task) {
     return IntStream.range(starts[task], starts[task + 1]);

@@ -71,7 +71,9 @@ public record LinkRules(Reading reading, Shaping shaping) {
     options.describe("--where", "Keeps the records for which this SQL condition is true.");
     options.describe(
         "--normalize", "Merges the spellings of a URL, and drops links to what is none.");
-    options.describe("--latest-by", "Of a source's records, keeps those greatest in this column.");
+    options.describe(
+        "--latest-by",
+        "Of a source's records, keeps those greatest in this column, or in a CAST of it.");
     options.describe(
         "--redirects", "Pairs of ids. The first is replaced by the second everywhere.");
     options.describe("--distinct", "Repeated links count once, with their greatest weight.");
@@ -82,7 +84,7 @@ public record LinkRules(Reading reading, Shaping shaping) {
         new Reading(
             options.optionalText("--where").map(text -> Expression.condition("--where", text)),
             options.flag("--normalize"),
-            options.optionalText("--latest-by").map(text -> new Expression.Name(text, 1)),
+            options.optionalText("--latest-by").map(text -> Expression.column("--latest-by", text)),
             options.optionalLocation("--redirects")),
         new Shaping(
             false,

@@ -3,18 +3,16 @@ package tessera.formats.edges;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Operator;
 import tessera.formats.expressions.Term;
-import tessera.formats.expressions.Untyped;
+import tessera.formats.expressions.Typing;
 import tessera.formats.expressions.Values;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
-import tessera.formats.records.ValueType;
 
 /** Applies {@code --where} and {@code --latest-by} to the records of one split. */
 final class RecordRules {
@@ -44,28 +42,54 @@ final class RecordRules {
     this.hindsight = hindsight;
     for (Expression condition : rules.where().stream().flatMap(Expression::conjuncts).toList()) {
       try {
-        Values.Type.BOOLEAN.require(condition, this::typeOf);
+        add(condition);
       } catch (Expression.Mistake e) {
-        throw new BadInputException(
-            "%s: --where, %s; the file has %s"
-                .formatted(schema.location(), e.getMessage(), schema));
-      }
-      Expression bound =
-          condition.columns().anyMatch(this::mayBeTheList) ? withNullList(condition) : condition;
-      boolean isOfLinks = bound.columns().anyMatch(this::isInList);
-      if (!isOfLinks) {
-        ofRecord.add(
-            Term.of(bound, name -> name.equals(NULL_LIST) ? this::hasNullList : column(name)));
-      }
-      if (isOfLinks || bound.columns().anyMatch(NULL_LIST::equals)) {
-        ofLink.add(Term.of(condition, this::column));
+        throw refusal("--where", e);
       }
     }
     if (rules.latestBy().stream().flatMap(Expression::columns).anyMatch(this::isInList)) {
       throw new BadInputException(
           schema.location() + ": --latest-by needs one value for each record, and not a list");
     }
-    version = rules.latestBy().map(by -> Term.of(by, this::column)).orElse(_ -> null);
+    try {
+      version = rules.latestBy().map(this::termOf).orElse(_ -> null);
+    } catch (Expression.Mistake e) {
+      throw refusal("--latest-by", e);
+    }
+    if (rules.latestBy().orElse(null) instanceof Expression.Call) {
+      // Both passes must take the same records for bad, though only the first needs the value.
+      ofRecord.add(
+          record -> {
+            var _ = version.at(record);
+            return true;
+          });
+    }
+  }
+
+  private void add(Expression condition) {
+    Values.Type.BOOLEAN.require(condition, this::typeOf);
+    Expression bound =
+        condition.columns().anyMatch(this::mayBeTheList) ? withNullList(condition) : condition;
+    boolean isOfLinks = bound.columns().anyMatch(this::isInList);
+    if (!isOfLinks) {
+      ofRecord.add(termOf(bound));
+    }
+    if (isOfLinks || bound.columns().anyMatch(NULL_LIST::equals)) {
+      ofLink.add(termOf(condition));
+    }
+  }
+
+  private Term termOf(Expression expression) {
+    return Term.of(
+        expression,
+        name -> name.equals(NULL_LIST) ? this::hasNullList : column(name),
+        name -> name.equals(NULL_LIST) ? Typing.BOOLEAN : typingOf(name));
+  }
+
+  private BadInputException refusal(String option, Expression.Mistake mistake) {
+    return new BadInputException(
+        "%s: %s, %s; the file has %s"
+            .formatted(schema.location(), option, mistake.getMessage(), schema));
   }
 
   boolean keepsRecord(RecordBatch records, int record) {
@@ -148,28 +172,31 @@ final class RecordRules {
   private Term column(String name) {
     int inFile = schema.resolve("--where", name);
     int column = selection.columns().indexOf(inFile);
-    Function<String, Object> meaning =
-        meaningOfText(schema.field(inFile), column < selection.textColumns());
+    Schema.Field field = schema.field(inFile);
+    boolean isDirectory = field.origin() == Schema.Origin.DIRECTORY;
+    // A batch has text for any id that is wanted as text.
+    boolean isNumber = schema.format() == Schema.Format.PARQUET && field.element().isNumber();
     return record -> {
       lastColumn = column;
       Object value = Objects.requireNonNull(batch).valueAt(column, record);
-      return value == null
-              || !(value instanceof String
-                  || schema.field(inFile).origin() == Schema.Origin.DIRECTORY)
-          ? value
-          : meaning.apply(value.toString());
+      if (value != null && isDirectory) {
+        return value.toString();
+      }
+      return isNumber && value instanceof String ? Values.number(value) : value;
     };
   }
 
-  /** A batch has text where a file has no types, and for any id that is wanted as text. */
-  private Function<String, Object> meaningOfText(Schema.Field field, boolean isTextId) {
-    if (field.origin() == Schema.Origin.DIRECTORY) {
-      return text -> new Untyped(text, field.element() != ValueType.TEXT);
+  private Typing typingOf(String name) {
+    int inFile = schema.resolve("--where", name);
+    int column = selection.columns().indexOf(inFile);
+    boolean isTextId = column < selection.textColumns();
+    if (schema.field(inFile).origin() == Schema.Origin.DIRECTORY) {
+      return isTextId ? Typing.TEXT : Typing.DIRECTORY;
     }
     return switch (schema.format()) {
-      case TEXT, CSV -> text -> isTextId ? text : new Untyped(text, /* isLiteral= */ false);
-      case JSON -> Untyped::ifTime;
-      case PARQUET -> text -> field.element().isNumber() ? Values.number(text) : text;
+      case TEXT, CSV -> isTextId ? Typing.TEXT : column < 2 ? Typing.NUMBER_ID : Typing.FIELD;
+      case JSON -> isTextId ? Typing.JSON_ID : Typing.JSON;
+      case PARQUET -> Typing.OWN;
     };
   }
 }

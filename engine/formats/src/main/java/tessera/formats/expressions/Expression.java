@@ -48,6 +48,29 @@ public sealed interface Expression {
         });
   }
 
+  /** Parses an option's value that is the bare name of a column, or a {@code CAST}. */
+  static Expression column(String option, String text) {
+    if (!text.matches("(?is)\\s*(try_)?cast\\s*\\(.*")) {
+      return new Name(text, 1);
+    }
+    return parse(
+        option,
+        text,
+        parsed -> {
+          Values.Type.ANY.require(parsed, _ -> Values.Type.ANY);
+          if (parsed.columns().findAny().isEmpty()) {
+            throw new Mistake(1, "expected a column");
+          }
+          return parsed;
+        });
+  }
+
+  /** A {@code CAST} of a column, as a user would write it. */
+  static String cast(String column, String type) {
+    return "CAST(%s AS %s)"
+        .formatted(column.matches("[A-Za-z_][\\w.]*") ? column : '"' + column + '"', type);
+  }
+
   /** Parses an option's value, and gives it a meaning, which may throw {@link Mistake} too. */
   static <T> T parse(String option, String text, Function<Expression, T> meaning) {
     try {

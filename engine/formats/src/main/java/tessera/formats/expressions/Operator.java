@@ -4,6 +4,7 @@ import static tessera.formats.expressions.Values.Type.ANY;
 import static tessera.formats.expressions.Values.Type.BOOLEAN;
 import static tessera.formats.expressions.Values.Type.NUMBER;
 import static tessera.formats.expressions.Values.Type.TEXT;
+import static tessera.formats.expressions.Values.Type.TIME;
 
 /** All that an expression can do. A function is called by its name here. */
 public enum Operator {
@@ -46,6 +47,14 @@ public enum Operator {
   LOWER(1, TEXT, TEXT),
   UPPER(1, TEXT, TEXT),
   LENGTH(1, TEXT, NUMBER),
+  TO_BIGINT(1, ANY, NUMBER),
+  TO_DOUBLE(1, ANY, NUMBER),
+  TO_DECIMAL(1, ANY, NUMBER),
+  TO_VARCHAR(1, ANY, TEXT),
+  TO_TIMESTAMP(1, ANY, TIME),
+  TO_DATE(1, ANY, TIME),
+  TO_BOOLEAN(1, ANY, BOOLEAN),
+  TRY(1, ANY, ANY),
   SUM(1, NUMBER, NUMBER),
   AVG(1, NUMBER, NUMBER),
   MIN(1, NUMBER, NUMBER),
@@ -59,6 +68,19 @@ public enum Operator {
     this.arity = arity;
     this.takes = takes;
     this.gives = gives;
+  }
+
+  /** Whether {@code CAST} or {@code TRY_CAST} stands for it. */
+  public boolean isCast() {
+    return this == TRY || name().startsWith("TO_");
+  }
+
+  boolean testsEquality() {
+    return this == EQUAL || this == NOT_EQUAL;
+  }
+
+  boolean compares() {
+    return takes == ANY && arity == 2 && this != COALESCE;
   }
 
   /** Whether it makes one number of those of all vertices. */

@@ -13,10 +13,12 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 
 /**
- * A value is null, a Boolean, a String, an Instant, {@link Untyped}, {@link RawBytes}, or a number:
- * a Long, a Float, a Double or a BigDecimal. Text is read as whatever it is used as.
+ * A value is null, a Boolean, a String, an Instant, {@link RawBytes}, or a number: a Long, a Float,
+ * a Double or a BigDecimal. Text is read as whatever it is used as.
  */
 public final class Values {
+  static final String A_TIME = "a time such as 2027-01-31 23:59:00";
+
   private static final Pattern DECIMAL =
       Pattern.compile("[-+]?(\\d+\\.?\\d*|\\.\\d+)([eE][-+]?\\d{1,3})?");
   private static final Pattern NOT_FINITE = Pattern.compile("(?i)[-+]?(inf(inity)?|nan)");
@@ -47,7 +49,7 @@ public final class Values {
       if (expression instanceof Expression.Constant(String text, int _)
           && this != ANY
           && this != TEXT) {
-        fits = of(guess(text)) == this;
+        fits = spelledBy(text) == this;
       }
       if (!fits) {
         throw new Expression.Mistake(
@@ -55,7 +57,45 @@ public final class Values {
       }
     }
 
-    static Type of(@Nullable Object value) {
+    /**
+     * The type of a string constant, or of a literal of JSON. A field's spelling gives it no type,
+     * and can only be a reason to refuse. Words such as {@code NaN} are text here.
+     */
+    public static Type spelledBy(String text) {
+      String bare = text.strip();
+      if (DECIMAL.matcher(bare).matches()) {
+        return NUMBER;
+      } else if (bare.equalsIgnoreCase("true") || bare.equalsIgnoreCase("false")) {
+        return BOOLEAN;
+      }
+      return Times.parse(bare).isPresent() ? TIME : TEXT;
+    }
+
+    /** A value as one of this type. It may throw {@link BadRecordException}. */
+    public Object read(Object value) {
+      return switch (this) {
+        case BOOLEAN -> truth(value);
+        case NUMBER -> number(value);
+        case TIME -> time(value);
+        case TEXT ->
+            value instanceof BigDecimal exact
+                ? exact.toPlainString()
+                : value instanceof RawBytes ? value : value.toString();
+        case ANY -> value;
+      };
+    }
+
+    /** Its name in a {@code CAST}. */
+    public String inSql() {
+      return switch (this) {
+        case BOOLEAN -> "BOOLEAN";
+        case NUMBER -> "DECIMAL";
+        case TIME -> "TIMESTAMP";
+        case TEXT, ANY -> "VARCHAR";
+      };
+    }
+
+    public static Type of(@Nullable Object value) {
       return switch (value) {
         case null -> ANY;
         case Boolean _ -> BOOLEAN;
@@ -98,27 +138,13 @@ public final class Values {
     };
   }
 
-  /** What text of no stated type seems to be. */
-  public static Object guess(String text) {
-    String bare = text.strip();
-    if (DECIMAL.matcher(bare).matches()) {
-      return number(bare);
-    } else if (bare.equalsIgnoreCase("true") || bare.equalsIgnoreCase("false")) {
-      return truth(bare);
-    }
-    try {
-      return Times.mayBeTime(bare) ? time(bare) : text;
-    } catch (BadRecordException _) {
-      return text;
-    }
+  /** What JSON or WAT has without quotes. */
+  public static Object ofLiteral(String text) {
+    return isNotFinite(text) ? number(text) : Type.spelledBy(text).read(text);
   }
 
   /** Orders two values. It throws {@link BadRecordException} if they have no type in common. */
   public static int compare(Object left, Object right) {
-    return compare(left, right, /* needsOrder= */ true);
-  }
-
-  private static int compare(Object left, Object right, boolean needsOrder) {
     if (meetAsNumbers(left, right)) {
       Number a = number(left);
       Number b = number(right);
@@ -138,12 +164,8 @@ public final class Values {
       return Boolean.compare(truth(left), truth(right));
     } else if (left instanceof RawBytes || right instanceof RawBytes) {
       return Arrays.compareUnsigned(RawBytes.of(left), RawBytes.of(right));
-    } else if (left instanceof Untyped field) {
-      return field.compareWith(right, needsOrder);
     }
-    return right instanceof Untyped field
-        ? -field.compareWith(left, needsOrder)
-        : compareText(left.toString(), right.toString());
+    return compareText(left.toString(), right.toString());
   }
 
   /** As {@link #compare}, but NaN if that is one of two numbers, since it has no order. */
@@ -158,33 +180,8 @@ public final class Values {
         : compare(a, b);
   }
 
-  /** Text can differ from a time even if their order is not clear. */
-  static boolean areEqual(Object left, Object right) {
-    return meetAsNumbers(left, right)
-        ? order(left, right) == 0
-        : compare(left, right, /* needsOrder= */ false) == 0;
-  }
-
-  /** A word such as NaN is a number only beside one. Beside a string or a word it may be a name. */
   private static boolean meetAsNumbers(Object left, Object right) {
-    if (left instanceof Number || right instanceof Number) {
-      return true;
-    }
-    boolean hasLiteral =
-        (left instanceof Untyped field && field.isLiteral())
-            || (right instanceof Untyped other && other.isLiteral());
-    if (!hasLiteral && !(left instanceof Untyped && right instanceof Untyped)) {
-      return false;
-    }
-    boolean leftIsWord = isNotFinite(left.toString());
-    boolean rightIsWord = isNotFinite(right.toString());
-    return (leftIsWord && rightIsWord)
-        ? hasLiteral
-        : (leftIsWord && isDecimal(right)) || (rightIsWord && isDecimal(left));
-  }
-
-  private static boolean isDecimal(Object value) {
-    return DECIMAL.matcher(value.toString().strip()).matches();
+    return left instanceof Number || right instanceof Number;
   }
 
   /** Whether text spells NaN or an infinity. */
@@ -253,7 +250,9 @@ public final class Values {
 
   /** The value as a time. One that names no zone is in UTC, and a date is its midnight. */
   public static Instant time(Object value) {
-    return value instanceof Instant instant ? instant : Times.parse(value.toString());
+    return value instanceof Instant instant
+        ? instant
+        : Times.parse(value.toString()).orElseThrow(() -> new BadRecordException(A_TIME));
   }
 
   /** The value as true or false. */

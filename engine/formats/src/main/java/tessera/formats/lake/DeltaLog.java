@@ -50,13 +50,11 @@ import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
@@ -125,14 +123,6 @@ public final class DeltaLog implements TableLog {
         access.files.run(FORMAT, () -> new Version(access, rootOf(table), pin).snapshot);
     return Optional.of(
         new Identity(rootOf(table), ((SnapshotImpl) snapshot).getMetadata().getId()));
-  }
-
-  @Override
-  public boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
-      throws IOException {
-    Access access = new Access(store, new LogFiles(store, rootOf(table)));
-    return access.files.run(
-        FORMAT, () -> new Version(access, rootOf(table), pin).hasHad(locations));
   }
 
   private static String rootOf(String table) {
@@ -237,27 +227,6 @@ public final class DeltaLog implements TableLog {
         }
       }
       return planned;
-    }
-
-    /** Undoes one commit after another. */
-    boolean hasHad(Set<String> locations) throws IOException {
-      Set<String> then = new HashSet<>();
-      scan(Query.ALL).forEach(file -> then.add(file.location()));
-      for (long version = snapshot.getVersion(); !then.equals(locations); version--) {
-        Optional<List<JsonNode>> actions = version > 0 ? actionsOf(version) : Optional.empty();
-        if (actions.isEmpty()) {
-          return false;
-        }
-        locationsIn(actions.get(), "add").forEach(then::remove);
-        locationsIn(actions.get(), "remove").forEach(then::add);
-      }
-      return true;
-    }
-
-    private Stream<String> locationsIn(List<JsonNode> actions, String kind) {
-      return actions.stream()
-          .filter(action -> action.hasNonNull(kind))
-          .map(action -> access.locate(pathOf(action.path(kind))));
     }
 
     /** Empty if the commit has been cleaned up. */

@@ -4,7 +4,6 @@ import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.MoreExecutors;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +14,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
@@ -28,7 +29,6 @@ import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.Schema;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotChanges;
-import org.apache.iceberg.SnapshotSummary;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.TableMetadata;
@@ -61,6 +61,11 @@ import tessera.formats.records.ValueType;
 public final class IcebergLog implements TableLog {
   private static final String FORMAT = "an Iceberg table";
 
+  /** A commit without a catalog is first written under a bare UUID. */
+  private static final Pattern METADATA =
+      Pattern.compile(
+          "(?:v(?<version>\\d{1,18})|(?<temporary>\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12})|[^.].*?)(?:\\.gz)?\\.metadata\\.json(?:\\.gz)?");
+
   /** The pin is the metadata itself, since later commits may delete its file. */
   @Override
   public String pin(FileStore store, String table) throws IOException {
@@ -70,10 +75,11 @@ public final class IcebergLog implements TableLog {
         FORMAT,
         () ->
             TableMetadataParser.toJson(
-                root.equals(LogFiles.plain(table))
-                    ? new IcebergVersions(files, root)
-                        .currentAmong(files.ask(() -> store.list(root + "/metadata")))
-                    : TableMetadataParser.read(new IcebergFiles(files, root), table)));
+                TableMetadataParser.read(
+                    new IcebergFiles(files, root),
+                    root.equals(LogFiles.plain(table))
+                        ? currentAmong(root, files.ask(() -> store.list(root + "/metadata")))
+                        : table)));
   }
 
   @Override
@@ -89,11 +95,28 @@ public final class IcebergLog implements TableLog {
     return files.run(FORMAT, () -> new Version(files, rootOf(table), pin).locations());
   }
 
-  @Override
-  public boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
-      throws IOException {
-    LogFiles files = new LogFiles(store, rootOf(table));
-    return files.run(FORMAT, () -> new Version(files, rootOf(table), pin).hasHad(locations));
+  /**
+   * Without a catalog, the rename to {@code vN.metadata.json} is the commit. Any other name is
+   * written before a catalog is told, which may never happen, so only the catalog knows if it
+   * counts.
+   */
+  private static String currentAmong(String root, List<FileStore.Entry> metadata) {
+    TreeMap<Long, String> versions = new TreeMap<>();
+    boolean hasCatalog = false;
+    for (FileStore.Entry file : metadata) {
+      Matcher name = METADATA.matcher(file.name());
+      if (name.matches() && name.group("version") != null) {
+        hasCatalog |= versions.put(Long.valueOf(name.group("version")), file.location()) != null;
+      } else {
+        hasCatalog |= name.matches() && name.group("temporary") == null;
+      }
+    }
+    if (hasCatalog || versions.isEmpty()) {
+      throw new BadInputException(
+          "%s is an Iceberg table whose commits go through a catalog, so its files do not show which version is current; in its place give the %s/metadata/*.metadata.json that its catalog names as metadata_location"
+              .formatted(root, root));
+    }
+    return versions.lastEntry().getValue();
   }
 
   private static String rootOf(String table) {
@@ -190,24 +213,6 @@ public final class IcebergLog implements TableLog {
         }
       }
       return List.copyOf(all);
-    }
-
-    boolean hasHad(Set<String> locations) throws IOException {
-      String count = String.valueOf(locations.size());
-      for (Snapshot each : SnapshotUtil.currentAncestors(table)) {
-        Map<String, String> summary = Objects.requireNonNullElse(each.summary(), Map.of());
-        if (summary.getOrDefault(SnapshotSummary.TOTAL_DATA_FILES_PROP, count).equals(count)) {
-          Set<String> then = new HashSet<>();
-          try (var tasks =
-              table.newScan().useSnapshot(each.snapshotId()).planWith(inline).planFiles()) {
-            tasks.forEach(task -> then.add(access.locate(task.file().location())));
-          }
-          if (then.equals(locations)) {
-            return true;
-          }
-        }
-      }
-      return false;
     }
 
     private File fileOf(DataFile file, List<DeleteFile> deletes, SharedParts parts) {

@@ -5,8 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import tessera.api.BadInputException;
 import tessera.core.listing.TablePins;
 import tessera.core.spi.FileStore;
@@ -59,54 +57,16 @@ record PinnedTable(FileStore files, String location, Kind kind, String version) 
     return switch (kinds.size()) {
       case 0 -> Optional.empty();
       case 1 -> Optional.of(latest(files, input.location(), kinds.getFirst()));
-      default -> Optional.of(ofTwoLogs(files, input.location()));
+      // A table that was converted in place keeps its old log, and a mirror's log may lag.
+      default ->
+          throw new BadInputException(
+              "%1$s has both a Delta and an Iceberg log, and either may be out of date; in its place give %1$s/_delta_log, or the current %1$s/metadata/*.metadata.json"
+                  .formatted(input.location()));
     };
   }
 
   private static PinnedTable latest(FileStore files, String location, Kind kind)
       throws IOException {
     return new PinnedTable(files, location, kind, kind.log().pin(files, location));
-  }
-
-  /**
-   * A table that was converted in place keeps its old log, and one that is mirrored has a second,
-   * which may lag. Either way the live log has been where the other is. Their times would not tell,
-   * since a mirror is written last.
-   */
-  private static PinnedTable ofTwoLogs(FileStore files, String location) throws IOException {
-    String cause = "neither continues the other";
-    try {
-      PinnedTable delta = latest(files, location, Kind.DELTA);
-      PinnedTable iceberg = latest(files, location, Kind.ICEBERG);
-      Optional<Set<String>> ofDelta = delta.wholeFiles();
-      Optional<Set<String>> ofIceberg = iceberg.wholeFiles();
-      if (ofDelta.isPresent() && ofDelta.equals(ofIceberg)) {
-        return delta;
-      }
-      boolean deltaContinues = delta.hasHad(ofIceberg);
-      if (deltaContinues != iceberg.hasHad(ofDelta)) {
-        return deltaContinues ? delta : iceberg;
-      }
-    } catch (BadInputException e) {
-      cause = "they cannot be compared (%s)".formatted(e.getMessage());
-    }
-    throw new BadInputException(
-        "%s has both a Delta and an Iceberg log, and %s; give its _delta_log, or its current metadata/*.metadata.json, as the input"
-            .formatted(location, cause));
-  }
-
-  /** Empty if some have deleted rows, so that their names do not say what the table holds. */
-  private Optional<Set<String>> wholeFiles() throws IOException {
-    List<TableLog.File> all = plan(TableLog.Query.ALL);
-    return all.stream().allMatch(file -> file.part().deletes().isEmpty())
-        ? Optional.of(all.stream().map(TableLog.File::location).collect(Collectors.toSet()))
-        : Optional.empty();
-  }
-
-  private boolean hasHad(Optional<Set<String>> locations) throws IOException {
-    // Most tables were empty once.
-    return locations.isPresent()
-        && !locations.get().isEmpty()
-        && kind.log().hasHad(files, location, version, locations.get());
   }
 }

@@ -11,7 +11,6 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 import tessera.formats.expressions.RawBytes;
-import tessera.formats.expressions.Untyped;
 import tessera.formats.expressions.Values;
 
 /** Some records, by column. A format fills the same batch again and again, with no allocation. */
@@ -243,7 +242,7 @@ public final class RecordBatch {
     return switch (values.type) {
       case TEXT -> {
         Object text = RawBytes.decode(bytes, values.starts[record], values.ends[record]);
-        yield values.literal[record] ? new Untyped(text.toString(), /* isLiteral= */ true) : text;
+        yield values.literal[record] ? Values.ofLiteral(text.toString()) : text;
       }
       case TIME -> values.times[record];
       case BOOLEAN -> values.integers[record] != 0;

@@ -183,7 +183,8 @@ public final class TableColumns {
     return integer || value.equals(NULL) ? ValueType.INT64 : ValueType.TEXT;
   }
 
-  private static String unescape(String text) {
+  /** A name of a directory without the escapes that Hive and Spark put in it. */
+  public static String unescape(String text) {
     return ESCAPE
         .matcher(text)
         .replaceAll(

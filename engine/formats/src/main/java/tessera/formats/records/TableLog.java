@@ -3,7 +3,6 @@ package tessera.formats.records;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import tessera.core.input.TablePart;
 import tessera.core.spi.FileStore;
@@ -42,10 +41,6 @@ public interface TableLog {
       throws IOException {
     return Optional.empty();
   }
-
-  /** Whether that version, or an earlier one that the log still has, has exactly these files. */
-  boolean hasHad(FileStore store, String table, String pin, Set<String> locations)
-      throws IOException;
 
   /** Hands over the positions, from 0, in a deletion vector of this format. */
   void readVector(FileStore store, TablePart.Deletes vector, LongConsumer rows) throws IOException;

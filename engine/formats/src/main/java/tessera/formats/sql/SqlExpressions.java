@@ -6,6 +6,7 @@ import io.trino.sql.tree.ArithmeticBinaryExpression;
 import io.trino.sql.tree.ArithmeticUnaryExpression;
 import io.trino.sql.tree.BetweenPredicate;
 import io.trino.sql.tree.BooleanLiteral;
+import io.trino.sql.tree.Cast;
 import io.trino.sql.tree.CoalesceExpression;
 import io.trino.sql.tree.ComparisonPredicate;
 import io.trino.sql.tree.DecimalLiteral;
@@ -110,6 +111,10 @@ public final class SqlExpressions implements Expression.Parser {
           Values.Type.TIME.require(new Constant(value.getValue(), at), _ -> Values.Type.ANY);
           yield new Constant(Values.time(value.getValue()), at);
         }
+        case Cast cast -> {
+          Expression converted = call(castTo(cast.getType(), at), at, of(cast.getExpression()));
+          yield cast.isSafe() ? call(Operator.TRY, at, converted) : converted;
+        }
         case LogicalExpression all ->
             fold(
                 Operator.valueOf(all.getOperator().name()),
@@ -191,7 +196,7 @@ public final class SqlExpressions implements Expression.Parser {
       String standard = SYNONYMS.getOrDefault(name.toLowerCase(Locale.ROOT), name);
       Operator operator =
           Stream.of(Operator.values())
-              .filter(each -> each.name().equalsIgnoreCase(standard))
+              .filter(each -> !each.isCast() && each.name().equalsIgnoreCase(standard))
               .findFirst()
               .orElseThrow(() -> new Mistake(at, "there is no function " + name));
       List<Expression> operands =
@@ -213,6 +218,21 @@ public final class SqlExpressions implements Expression.Parser {
     private int positionOf(Node node) {
       return node.getLocation().map(at -> python.positionOf(at.line(), at.column())).orElse(1);
     }
+  }
+
+  private static Operator castTo(Node type, int at) {
+    return switch (type.toString().toUpperCase(Locale.ROOT)) {
+      case "BIGINT", "INTEGER", "INT" -> Operator.TO_BIGINT;
+      case "DOUBLE" -> Operator.TO_DOUBLE;
+      case "DECIMAL", "NUMERIC" -> Operator.TO_DECIMAL;
+      case "VARCHAR", "STRING", "TEXT" -> Operator.TO_VARCHAR;
+      case "TIMESTAMP" -> Operator.TO_TIMESTAMP;
+      case "DATE" -> Operator.TO_DATE;
+      case "BOOLEAN" -> Operator.TO_BOOLEAN;
+      default ->
+          throw new Mistake(
+              at, "CAST takes BIGINT, DOUBLE, DECIMAL, VARCHAR, TIMESTAMP, DATE or BOOLEAN");
+    };
   }
 
   private static Mistake unsupported(int at) {

@@ -60,6 +60,10 @@ class ExpressionTest {
       -2 ** 2 == -4 and (-2) ** 2 == 4 and -status ** 2 == -40000 and 2 ** -1 ** 2 * 4 == 2 | true
       mod(7, 4) ** 2 == 9 and 7 % 2 ** 2 == 3 and 2 * (1 + 2) ** 2 == 18 and 5 -2 ** 2 == 1 | true
       min(3, 1, 2) == 1 and max(3, status) == 200 and log2(2 ** 29) == 29 and log(1) == 0 | true
+      CAST(status AS BIGINT) = 200 and CAST(id AS VARCHAR) = '9007199254740993' and CAST('1e3' AS INT) = 1000 | true
+      CAST(t AS DATE) = DATE '2027-01-05' and CAST('t' AS BOOLEAN) and CAST('0.1' AS DOUBLE) = 1e-1 | true
+      TRY_CAST(url AS DECIMAL) IS NULL and TRY_CAST(0.5 AS BIGINT) IS NULL and TRY_CAST(status AS DECIMAL) = 200 | true
+      t = '2027-01-05T11:00+01:00[Europe/Paris]' and t = '2027-01-05 11:00:00+01' and t = '2027-01-05T10:00:00.000Z' | true
       id % 2 = 1 AND id - 1 <> id | true
       url LIKE 'http_://%.pdf' AND url NOT LIKE '%.com' | true
       t >= DATE '2027-01-05' AND t = '2027-01-05 11:00:00+01:00' | true
@@ -84,6 +88,8 @@ class ExpressionTest {
       a --b > 0 | at character 3: an expression cannot have a comment
       a ^ 2 > 0 | at character 3: write a power as a ** b
       1 < sum(a) | at character 5: a condition sees only one record
+      CAST(a AS DECIMAL(5,2)) > 1 | at character 1: CAST takes BIGINT
+      CAST(a AS DATE) > 1 | expected a time
       a + 1 | expected a condition
       a = '😀' or a ^ 2 > 0 | at character 14
       t > DATE '2027-13-01' | at character 5: expected a time

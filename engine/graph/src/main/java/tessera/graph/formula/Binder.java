@@ -115,7 +115,7 @@ record Binder(
 
   private Node bind(Expression.Call call) {
     Operator operator = call.operator();
-    if (operator.takes == Values.Type.TEXT) {
+    if (operator.takes == Values.Type.TEXT || operator.isCast()) {
       throw new Mistake(call.position(), "a formula computes only with numbers");
     } else if (operator.isAggregate()) {
       Node operand = upTo(Extent.VERTEX).bind(call.operands().getFirst());

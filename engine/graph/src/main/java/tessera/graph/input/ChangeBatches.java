@@ -1,41 +1,72 @@
 package tessera.graph.input;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.input.Split;
+import tessera.graph.input.BatchDoubts.Doubt;
+import tessera.graph.input.BatchPath.Day;
+import tessera.graph.input.BatchPath.Source;
 
 /**
- * Cuts one {@code --changes} into the batches that it holds. A page's rows within a batch add up,
- * and a later batch replaces them. So the days of {@code changes/day=*} must be told from the parts
- * of one day, which only their names can do. If those do not, the path is refused.
+ * The batches in one {@code --changes}. A page's rows within a batch add up, and a later batch
+ * replaces them. {@code --batch-by} says what the batches are. Without it they are the {@linkplain
+ * BatchPath days}, or else all is one batch, unless a name {@linkplain BatchDoubts leaves a doubt}.
+ *
+ * @param batches the earliest first. There is at least one
+ * @param note tells the user the option that gives these batches, if there was anything to decide
  */
-public final class ChangeBatches {
-  private ChangeBatches() {}
+public record ChangeBatches(List<List<Split>> batches, Optional<String> note) {
+  private static final String NONE = "none";
+  private static final String NAME = "name";
+  private static final String DAY = "day";
 
-  /** The batches, the earliest first. There is at least one. */
-  public static List<List<Split>> of(String path, List<Split> splits) {
-    if (splits.stream().map(ChangeBatches::nameOf).distinct().count() < 2) {
-      return List.of(splits);
+  /** Each of these counts within the one before. */
+  private static final List<String> UNITS = List.of("year", "month", DAY, "hour", "minute");
+
+  /** As one batch. */
+  public static ChangeBatches whole(List<Split> splits) {
+    return new ChangeBatches(List.of(splits), Optional.empty());
+  }
+
+  /** Cuts the splits of a path. */
+  public static ChangeBatches of(String path, Optional<String> batchBy, List<Split> splits) {
+    List<String> locations = splits.stream().map(ChangeBatches::nameOf).distinct().toList();
+    if (locations.size() < 2) {
+      return whole(splits);
     }
-    SortedMap<String, List<Split>> batches = byTime(splits, /* withInnerDates= */ true);
-    if (!TimesInNames.areOrdered(batches.keySet())) {
-      throw refusal(path, "holds several days or batches whose order their names do not show");
+    int shared = sharedDirectories(locations);
+    Listing listing =
+        new Listing(path, locations.stream().map(each -> BatchPath.of(each, shared)).toList());
+    String keys = batchBy.orElseGet(listing::impliedKey);
+    List<List<BatchPath>> files = listing.batchesBy(keys);
+    Map<String, List<Split>> batchOfFile = new HashMap<>();
+    List<List<Split>> batches = new ArrayList<>();
+    for (List<BatchPath> batch : files) {
+      batches.add(new ArrayList<>());
+      batch.forEach(file -> batchOfFile.put(file.location(), batches.getLast()));
     }
-    List<List<Split>> ordered = List.copyOf(batches.values());
-    if (!ordered.equals(List.copyOf(byTime(splits, /* withInnerDates= */ false).values()))) {
-      throw refusal(path, "has dates within a batch, which may be days or parts of it");
-    }
-    for (List<Split> batch : batches.values()) {
-      requireOneBatch(path, batch);
-    }
-    requireSureCuts(path, ordered, sharedDirectories(splits));
-    return ordered;
+    splits.forEach(
+        split -> batchOfFile.computeIfAbsent(nameOf(split), _ -> new ArrayList<>()).add(split));
+    String note =
+        "Applying --changes %s --batch-by %s: ".formatted(path, keys)
+            + (files.size() == 1
+                ? "one batch, whose files add up"
+                : "%d batches, the last with %s"
+                    .formatted(files.size(), files.getLast().getFirst().location()));
+    return new ChangeBatches(batches, Optional.of(note));
   }
 
   /** A table counts as one file in its directory, since the names of its own files are no order. */
@@ -43,80 +74,8 @@ public final class ChangeBatches {
     return split.part().map(part -> part.table() + "/*").orElse(split.location());
   }
 
-  /**
-   * Files that add up must not differ in what may be a date, and others not just in what may number
-   * a part.
-   */
-  private static void requireSureCuts(String path, List<List<Split>> batches, int shared) {
-    List<String> unread =
-        TimesInNames.unreadAboveDay(nameOf(batches.getFirst().getFirst()), shared);
-    Map<String, String> ofEarlierBatches = new HashMap<>();
-    for (List<Split> batch : batches) {
-      String first = nameOf(batch.getFirst());
-      List<String> dates = TimesInNames.doubtfulDatesIn(first, shared);
-      Map<String, String> own = new HashMap<>();
-      for (String file : batch.stream().map(ChangeBatches::nameOf).distinct().toList()) {
-        String stem = TimesInNames.withoutPartNumber(file, shared);
-        if (ofEarlierBatches.containsKey(stem)
-            || !TimesInNames.unreadAboveDay(file, shared).equals(unread)
-            || !TimesInNames.doubtfulDatesIn(file, shared).equals(dates)) {
-          throw refusal(
-              path,
-              "holds %s and %s, whose names do not show whether one replaces the other"
-                  .formatted(
-                      ofEarlierBatches.getOrDefault(
-                          stem, first.equals(file) ? nameOf(batches.getFirst().getFirst()) : first),
-                      file));
-        }
-        own.put(stem, file);
-      }
-      ofEarlierBatches.putAll(own);
-    }
-  }
-
-  private static SortedMap<String, List<Split>> byTime(List<Split> splits, boolean withInnerDates) {
-    int shared = sharedDirectories(splits);
-    SortedMap<String, List<Split>> batches = new TreeMap<>();
-    Map<String, String> timeOfFile = new HashMap<>();
-    for (Split split : splits) {
-      String time =
-          timeOfFile.computeIfAbsent(
-              nameOf(split), file -> TimesInNames.timeOf(file, shared, withInnerDates));
-      batches.computeIfAbsent(time, _ -> new ArrayList<>()).add(split);
-    }
-    return batches;
-  }
-
-  /** A glob may also have been meant to give one batch for each match. A directory is one input. */
-  private static void requireOneBatch(String path, List<Split> batch) {
-    List<String> pattern = List.of(path.split("/"));
-    List<List<String>> files =
-        batch.stream().map(ChangeBatches::nameOf).distinct().map(TimesInNames::namesIn).toList();
-    for (int depth = 0; depth < pattern.size(); depth++) {
-      int at = depth;
-      List<String> matches =
-          files.stream()
-              .filter(names -> at < names.size())
-              .map(names -> names.get(at))
-              .distinct()
-              .toList();
-      if (pattern.get(at).matches(".*[*?\\[{].*")
-          && matches.size() > 1
-          && !TimesInNames.areParts(matches)) {
-        throw refusal(
-            path,
-            "matches %s and %s, whose names do not show whether one replaces the other"
-                .formatted(matches.get(0), matches.get(1)));
-      }
-    }
-  }
-
-  private static int sharedDirectories(List<Split> splits) {
-    List<List<String>> files =
-        splits.stream()
-            .filter(split -> split.start() == 0)
-            .map(split -> TimesInNames.namesIn(nameOf(split)))
-            .toList();
+  private static int sharedDirectories(List<String> locations) {
+    List<List<String>> files = locations.stream().map(BatchPath::componentsOf).toList();
     int least = files.stream().mapToInt(List::size).min().orElse(0);
     return (int)
         IntStream.range(0, least)
@@ -127,9 +86,202 @@ public final class ChangeBatches {
             .count();
   }
 
-  private static BadInputException refusal(String path, String reason) {
-    return new BadInputException(
-        "--changes %s %s; give each batch its own --changes, the latest last, or put the parts of one batch in one directory, with names such as part-1, and name that"
-            .formatted(path, reason));
+  /** The files that a path names. */
+  private record Listing(String path, List<BatchPath> files) {
+    /** What {@code --batch-by} is by default. It throws if the names have two readings. */
+    String impliedKey() {
+      BatchPath first = files.getFirst();
+      Optional<Day> firstDay = dayOf(first);
+      Map<Optional<String>, BatchPath> firstOfDay = new HashMap<>();
+      for (BatchPath file : files) {
+        Optional<Day> day = dayOf(file);
+        if (!day.map(Day::source).equals(firstDay.map(Day::source))) {
+          throw refusal(first, file, "whose days are not named alike", "");
+        }
+        BatchPath other = firstOfDay.computeIfAbsent(day.map(Day::value), _ -> file);
+        requireSame(other, file, this::doubtsWithin);
+        requireSame(first, file, Listing::doubtsAcross);
+      }
+      if (firstDay.isEmpty()) {
+        return NONE;
+      }
+      List<List<BatchPath>> days = batchesBy(DAY);
+      for (int at = 1; at < days.size(); at++) {
+        requireOrder(days.get(at - 1).getFirst(), days.get(at).getFirst());
+      }
+      return DAY;
+    }
+
+    private void requireOrder(BatchPath earlier, BatchPath later) {
+      Optional<Integer> rival = BatchDoubts.rivalOf(later, later.days().getFirst());
+      if (rival.isPresent()) {
+        throw doubt(later, earlier, rival.get());
+      }
+      for (Day date : BatchDoubts.rivalDatesOf(later)) {
+        if (earlier.dates().stream()
+            .anyMatch(each -> each.to() == date.to() && each.value().compareTo(date.value()) > 0)) {
+          throw doubt(later, earlier, date.to());
+        }
+      }
+    }
+
+    private List<Doubt> doubtsWithin(BatchPath file) {
+      return BatchDoubts.within(file, dayOf(file), lastWildcard() == file.names().size() - 1);
+    }
+
+    private static List<Doubt> doubtsAcross(BatchPath file) {
+      return dayOf(file).map(day -> BatchDoubts.across(file, day)).orElse(List.of());
+    }
+
+    private void requireSame(
+        BatchPath one, BatchPath other, Function<BatchPath, List<Doubt>> doubtsOf) {
+      List<Doubt> ours = doubtsOf.apply(one);
+      List<Doubt> theirs = doubtsOf.apply(other);
+      if (!ours.equals(theirs)) {
+        Doubt differing =
+            Stream.concat(ours.stream(), theirs.stream())
+                .filter(each -> !ours.contains(each) || !theirs.contains(each))
+                .max(Comparator.comparingInt(Doubt::place))
+                .orElseThrow();
+        throw ours.contains(differing)
+            ? doubt(one, other, differing.place())
+            : doubt(other, one, differing.place());
+      }
+    }
+
+    List<List<BatchPath>> batchesBy(String keys) {
+      if (keys.equals(NONE)) {
+        return List.of(files);
+      }
+      List<String> names =
+          Stream.of(keys.toLowerCase(Locale.ROOT).split(",", -1)).map(String::strip).toList();
+      if (!names.getFirst().equals(DAY) && UNITS.contains(names.getFirst())) {
+        for (String longer : UNITS.subList(0, UNITS.indexOf(names.getFirst())).reversed()) {
+          if (files.stream().map(file -> valueOf(file, longer)).distinct().count() > 1) {
+            throw new BadInputException(
+                "--changes %s has more than one %s, in each of which %s starts again; give --batch-by %2$s,%s"
+                    .formatted(path, longer, names.getFirst(), keys));
+          }
+        }
+      }
+      return group(names);
+    }
+
+    private String requiredValueOf(BatchPath file, String key) {
+      return valueOf(file, key)
+          .orElseThrow(
+              () ->
+                  new BadInputException(
+                      "--batch-by %s: %s lies in no directory %1$s=VALUE; give keys that all of --changes %s has, or day, name or none"
+                          .formatted(key, file.location(), path)));
+    }
+
+    private Optional<String> valueOf(BatchPath file, String key) {
+      Optional<String> value = file.valueOf(key);
+      if (key.equals(DAY)) {
+        // The value of day= may have a time of day too, which its date leaves out.
+        return dayOf(file)
+            .filter(day -> day.rest().isEmpty() || !file.keyAt(day.to()).equalsIgnoreCase(DAY))
+            .map(Day::value)
+            .or(() -> value);
+      }
+      return value.isEmpty() && key.equals(NAME) ? Optional.of(matchOf(file)) : value;
+    }
+
+    /** What the path's wildcards matched, or else the entry in its directory. */
+    private String matchOf(BatchPath file) {
+      int last = lastWildcard() < 0 ? BatchPath.componentsOf(path).size() : lastWildcard();
+      List<String> names = file.names().subList(0, Math.min(last + 1, file.names().size()));
+      return String.join(
+          "/", names.subList(Math.min(firstWildcard(last), names.size() - 1), names.size()));
+    }
+
+    private int firstWildcard(int otherwise) {
+      return wildcards().min().orElse(otherwise);
+    }
+
+    private int lastWildcard() {
+      return wildcards().max().orElse(-1);
+    }
+
+    private IntStream wildcards() {
+      List<String> pattern = BatchPath.componentsOf(path);
+      return IntStream.range(0, pattern.size())
+          .filter(at -> pattern.get(at).matches(".*[*?\\[{].*"));
+    }
+
+    private List<List<BatchPath>> group(List<String> keys) {
+      Map<List<String>, List<BatchPath>> byValues =
+          files.stream()
+              .collect(
+                  Collectors.groupingBy(
+                      file -> keys.stream().map(key -> requiredValueOf(file, key)).toList(),
+                      LinkedHashMap::new,
+                      Collectors.toList()));
+      Comparator<List<String>> order = (_, _) -> 0;
+      for (int at = 0; at < keys.size(); at++) {
+        int key = at;
+        List<String> values =
+            byValues.keySet().stream().map(all -> all.get(key)).distinct().toList();
+        order =
+            order.thenComparing(
+                all -> all.get(key),
+                BatchOrder.of(values).orElseThrow(() -> unordered(keys.get(key), values)));
+      }
+      SortedMap<List<String>, List<BatchPath>> batches = new TreeMap<>(order);
+      byValues.forEach(
+          (values, batch) -> batches.computeIfAbsent(values, _ -> new ArrayList<>()).addAll(batch));
+      return List.copyOf(batches.values());
+    }
+
+    private static Optional<Day> dayOf(BatchPath file) {
+      return file.days().stream().findFirst();
+    }
+
+    private BadInputException unordered(String key, List<String> values) {
+      return new BadInputException(
+          "--changes %s has batches whose order by %s is not clear, such as %s and %s; give each batch its own --changes, the latest last"
+              .formatted(path, key, values.getFirst(), values.getLast()));
+    }
+
+    /** Two files differ in a name, which the first has at this place. */
+    private BadInputException doubt(BatchPath one, BatchPath other, int place) {
+      String options =
+          "give %s if the later replaces the earlier, ".formatted(optionToOrder(one, place));
+      if (dayOf(one).filter(day -> day.source() != Source.MONTH).isEmpty()) {
+        options += "--batch-by none if they add up, ";
+      } else if (!one.keyAt(place).equalsIgnoreCase(DAY)) {
+        options += "--batch-by day if only their days count, ";
+      }
+      return refusal(
+          one, other, "whose names do not show whether one replaces the other", options + "or ");
+    }
+
+    private String optionToOrder(BatchPath file, int place) {
+      if (file.keyAt(place).isEmpty()) {
+        int below = place + 1 - BatchPath.componentsOf(path).size();
+        boolean isMatch = lastWildcard() < 0 ? below == 1 : below <= 0;
+        String pattern = path.replaceFirst("/+$", "") + "/*".repeat(Math.max(0, below));
+        return (isMatch ? "" : "--changes '%s' ".formatted(pattern)) + "--batch-by " + NAME;
+      }
+      SortedMap<Integer, String> keys = new TreeMap<>(Map.of(place, file.keyAt(place)));
+      Stream.concat(doubtsWithin(file).stream(), doubtsAcross(file).stream())
+          .filter(each -> each.place() < place && !file.keyAt(each.place()).isEmpty())
+          .forEach(each -> keys.put(each.place(), file.keyAt(each.place())));
+      dayOf(file)
+          .filter(day -> day.source() != Source.DATE || day.to() < place)
+          .ifPresent(
+              day ->
+                  keys.putIfAbsent(
+                      day.to(), day.source() == Source.MONTH ? file.keyAt(day.to()) : DAY));
+      return "--batch-by " + String.join(",", keys.values());
+    }
+
+    private BadInputException refusal(
+        BatchPath one, BatchPath other, String cause, String options) {
+      return new BadInputException(
+          "--changes %s holds %s and %s, %s; %sgive each batch its own --changes, the latest last"
+              .formatted(path, one.location(), other.location(), cause, options));
+    }
   }
 }

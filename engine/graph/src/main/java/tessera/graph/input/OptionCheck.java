@@ -64,7 +64,7 @@ public final class OptionCheck {
   public void once(
       Optional<SavedGraph> saved,
       List<Split> edges,
-      List<List<List<Split>>> batchesOfPaths,
+      List<ChangeBatches> batchesOfPaths,
       List<Split> vertices)
       throws IOException {
     if (done || store.rules().isEarlier()) {
@@ -82,7 +82,7 @@ public final class OptionCheck {
   private void check(
       Optional<SavedGraph> saved,
       List<Split> edges,
-      List<List<List<Split>>> batchesOfPaths,
+      List<ChangeBatches> batchesOfPaths,
       List<Split> vertices)
       throws IOException {
     if (input.vertexColumn().isPresent() && input.vertices().isEmpty()) {
@@ -96,7 +96,8 @@ public final class OptionCheck {
     boolean textIds = input.ids() == GraphInput.Ids.TEXT || savedNames;
     Columns columns = input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     EdgeSurvey survey = new EdgeSurvey(records, input.edgeOptions(), columns, textIds);
-    List<List<Split>> batches = batchesOfPaths.stream().flatMap(List::stream).toList();
+    List<List<Split>> batches =
+        batchesOfPaths.stream().flatMap(path -> path.batches().stream()).toList();
     List<Split> changes = batches.stream().flatMap(List::stream).toList();
     List<Split> links = Stream.concat(edges.stream(), changes.stream()).toList();
 
@@ -132,8 +133,9 @@ public final class OptionCheck {
         survey.refusePages(batch);
       }
     }
-    for (List<List<Split>> path : batchesOfPaths) {
-      survey.requireColumnsOfCondition(path.stream().flatMap(List::stream).toList());
+    for (ChangeBatches path : batchesOfPaths) {
+      path.note().ifPresent(notes);
+      survey.requireColumnsOfCondition(path.batches().stream().flatMap(List::stream).toList());
     }
     if (!changes.isEmpty()) {
       survey.refuseRenamedLinks(edges, links);

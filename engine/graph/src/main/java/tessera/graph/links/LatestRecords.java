@@ -2,6 +2,7 @@ package tessera.graph.links;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -12,22 +13,17 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
-import java.util.regex.Pattern;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import tessera.api.BadInputException;
-import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Task;
 import tessera.formats.edges.Hindsight;
 import tessera.formats.expressions.RawBytes;
-import tessera.formats.expressions.Times;
-import tessera.formats.expressions.Untyped;
 import tessera.formats.expressions.Values;
-import tessera.formats.records.Printable;
 import tessera.internal.ByteSink;
 
 /**
@@ -48,19 +44,11 @@ public final class LatestRecords implements Hindsight.Versions {
   private static final byte REAL = 2;
   private static final byte TIME = 3;
   private static final byte TEXT = 4;
-
-  private static final Pattern HEXADECIMAL = Pattern.compile("\\p{XDigit}+");
-
-  /** Text that spells a number, but may be a hexadecimal code, as 9e10 may. */
-  private record Digits(String text, Number number) {
-    @Override
-    public String toString() {
-      return text;
-    }
-  }
+  private static final byte DECIMAL = 5;
 
   private final Sections output;
   private final int buckets;
+  private final VersionTypes types;
   private final ByteSink entry = new ByteSink(64);
   private final ByteSink source = new ByteSink(64);
   private @Nullable Object version;
@@ -70,7 +58,8 @@ public final class LatestRecords implements Hindsight.Versions {
   private long last;
 
   /** It writes the sections from 1 to the number of buckets. */
-  public LatestRecords(Sections output, int buckets) {
+  public LatestRecords(Sections output, int buckets, VersionTypes types) {
+    this.types = types;
     this.output = output;
     this.buckets = buckets;
   }
@@ -123,11 +112,7 @@ public final class LatestRecords implements Hindsight.Versions {
   }
 
   private void writeVersion() {
-    Object value = Values.widened(version);
-    if ((value instanceof String || value instanceof Untyped)
-        && Values.isNotFinite(value.toString())) {
-      value = Values.number(value);
-    }
+    Object value = version == null ? null : Values.widened(types.note(input, version));
     switch (value) {
       case null -> entry.write(NULL);
       case Long whole -> {
@@ -146,30 +131,22 @@ public final class LatestRecords implements Hindsight.Versions {
         entry.writeInt(time.getNano());
       }
       case Object other -> {
-        // With its sign, a number of JSON cannot pass for a code.
-        boolean unsigned =
-            other instanceof Untyped field
-                && field.isLiteral()
-                && Character.isDigit(field.text().charAt(0));
-        byte[] text = RawBytes.of(unsigned ? "+" + other : other);
-        entry.write(TEXT);
+        byte[] text = RawBytes.of(other);
+        entry.write(other instanceof BigDecimal ? DECIMAL : TEXT);
         entry.writeInt(text.length);
         entry.write(text);
       }
     }
   }
 
-  private static @Nullable Object readVersion(ByteBuffer entry) {
+  private static @Nullable Object readVersion(ByteBuffer entry, boolean isText) {
     return switch (entry.get()) {
       case NULL -> null;
       case WHOLE -> entry.getLong();
       case REAL -> entry.getDouble();
       case TIME -> Instant.ofEpochSecond(entry.getLong(), entry.getInt());
-      default -> {
-        String text = readText(entry);
-        Object value = Values.guess(text);
-        yield value instanceof Number number ? new Digits(text, number) : value;
-      }
+      case DECIMAL -> new BigDecimal(readText(entry));
+      default -> isText ? readText(entry) : VersionTypes.besideNumbers(readText(entry));
     };
   }
 
@@ -182,29 +159,40 @@ public final class LatestRecords implements Hindsight.Versions {
 
   /**
    * A bucket's task. The section of each split's number gets the ranges that are superseded there.
+   *
+   * @param isText whether the versions of one of the scan's inputs are text
    */
-  public static byte[] compare(Task task) {
+  public static byte[] compare(Task task, IntPredicate isText) {
     Sections output = new Sections(task);
-    compare(task, task.read(0, 1 + task.index()).stream().map(Block::bytes).toList(), 1, output);
+    compare(
+        task,
+        task.read(0, 1 + task.index()).stream().map(Block::bytes).toList(),
+        1,
+        isText,
+        output);
     output.flush();
     return new byte[0];
   }
 
   /** Deals many entries to parts, by the digits of their hashes above the divisor. */
   private static void compare(
-      Task task, List<LocalFile.Block<byte[]>> entries, long divisor, Sections output) {
+      Task task,
+      List<LocalFile.Block<byte[]>> entries,
+      long divisor,
+      IntPredicate isText,
+      Sections output) {
     long bytes = bytesOf(entries);
     int count = Math.clamp(Math.ceilDiv(bytes, PART_BYTES), 1, MOST_PARTS);
     if (count == 1) {
-      compareInMemory(task, entries, output);
+      compareInMemory(task, entries, isText, output);
       return;
     }
     for (List<LocalFile.Block<byte[]>> part : deal(task, entries, divisor, count)) {
       // A part that is hardly smaller has few sources, which take little memory.
       if (count < MOST_PARTS || 2 * bytesOf(part) > bytes) {
-        compareInMemory(task, part, output);
+        compareInMemory(task, part, isText, output);
       } else {
-        compare(task, part, divisor * count, output);
+        compare(task, part, divisor * count, isText, output);
       }
       part.forEach(LocalFile.Block::free);
     }
@@ -246,14 +234,15 @@ public final class LatestRecords implements Hindsight.Versions {
   }
 
   private static void compareInMemory(
-      Task task, List<LocalFile.Block<byte[]>> entries, Sections output) {
+      Task task, List<LocalFile.Block<byte[]>> entries, IntPredicate isText, Sections output) {
     Map<String, Object> greatest = new HashMap<>();
     forEachIn(
         task,
         entries,
         entry -> {
+          int input = inputOf(entry);
           String source = readText(entry);
-          Object version = readVersion(entry);
+          Object version = readVersion(entry, isText.test(input));
           if (version != null) {
             greatest.merge(source, version, (a, b) -> isLess(a, b) ? b : a);
           }
@@ -263,8 +252,9 @@ public final class LatestRecords implements Hindsight.Versions {
         task,
         entries,
         entry -> {
+          int input = inputOf(entry);
           Object latest = greatest.get(readText(entry));
-          Object version = readVersion(entry);
+          Object version = readVersion(entry, isText.test(input));
           if (latest != null && (version == null || isLess(version, latest))) {
             int split = entry.getInt();
             range.clear();
@@ -287,50 +277,12 @@ public final class LatestRecords implements Hindsight.Versions {
         });
   }
 
+  private static int inputOf(ByteBuffer entry) {
+    return entry.getInt(entry.position() + Integer.BYTES);
+  }
+
   private static boolean isLess(Object one, Object other) {
-    if (one instanceof String a
-        && other instanceof String b
-        && !a.equals(b)
-        && Times.sortWronglyAsText(a, b)) {
-      throw new BadInputException(
-          "--latest-by: one source has the values \"%s\" and \"%s\", whose order is not clear; write times as 2027-01-31 23:59:00+01:00"
-              .formatted(Printable.of(a), Printable.of(b)));
-    }
-    if (areCodes(one, other)) {
-      int order = Integer.signum(one.toString().compareToIgnoreCase(other.toString()));
-      if (one instanceof Digits a
-          && other instanceof Digits b
-          && Integer.signum(Values.compare(a.number, b.number)) != order) {
-        throw new BadInputException(
-            "--latest-by: one source has the values %s and %s, whose order is not clear; write numbers without exponents, and hexadecimal codes with 0x"
-                .formatted(a, b));
-      }
-      return order < 0;
-    }
-    try {
-      return Values.compare(valueOf(one), valueOf(other)) < 0;
-    } catch (BadRecordException _) {
-      throw new BadInputException(
-          "--latest-by: one source has the values \"%s\" and \"%s\", which cannot be compared; --where can leave out those of one kind"
-              .formatted(Printable.of(one.toString()), Printable.of(other.toString())));
-    }
-  }
-
-  private static Object valueOf(Object version) {
-    return version instanceof Digits digits ? digits.number : version;
-  }
-
-  /** Whether they may be hexadecimal codes of one length, though one looks like a number. */
-  private static boolean areCodes(Object one, Object other) {
-    return (one instanceof Digits || other instanceof Digits)
-        && one.toString().length() == other.toString().length()
-        && mayBeCode(one)
-        && mayBeCode(other);
-  }
-
-  private static boolean mayBeCode(Object version) {
-    return (version instanceof Digits || version instanceof String)
-        && HEXADECIMAL.matcher(version.toString()).matches();
+    return Values.compare(one, other) < 0;
   }
 
   /** For {@link Hindsight#superseded}, from an input that is the buckets' stage. */

@@ -69,7 +69,8 @@ public final class FileRows implements RowSource {
 
   @Override
   public Scanned scan(Stages stages) throws IOException {
-    ScanStage scan = FirstPass.before(ScanStage.first(stages, kind, command(), files), kind, rules);
+    ScanStage scan =
+        FirstPass.before(stages, ScanStage.first(stages, kind, command(), files), kind, rules);
     Settled settled =
         stages.decide("rows", scan.stage().identity(), Settled.class, () -> settle(scan, stages));
     Stage stage = scan.verifiedBy(settled.recorded.fingerprint).stage();
@@ -86,7 +87,10 @@ public final class FileRows implements RowSource {
     Scan scan = Scan.listAgain(files, first.fingerprint, input.location());
     Stage stage =
         FirstPass.before(
-                ScanStage.again(stages, kind, command(), scan, first.fingerprint), kind, rules)
+                stages,
+                ScanStage.again(stages, kind, command(), scan, first.fingerprint),
+                kind,
+                rules)
             .stage();
     return List.of(new RowStage(stage, first.extents));
   }

@@ -11,6 +11,7 @@ import tessera.core.input.SplitRead;
 import tessera.core.stage.ScanStage;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
+import tessera.core.stage.Stages;
 import tessera.core.stage.Task;
 import tessera.formats.edges.EdgeFiles;
 import tessera.formats.edges.EdgeOptions;
@@ -19,11 +20,13 @@ import tessera.formats.edges.Hindsight;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.Redirects;
+import tessera.formats.expressions.Expression;
 import tessera.formats.records.Printable;
 import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
 import tessera.graph.links.LatestRecords;
 import tessera.graph.links.Sections;
+import tessera.graph.links.VersionTypes;
 import tessera.graph.rows.StoredBlock;
 import tessera.internal.ByteSink;
 import tessera.protocol.Placement;
@@ -35,6 +38,7 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * note      the scan's splits give their records' versions, and the table's give its redirects
+ *           the driver then binds the type of the versions
  * compare   each bucket of sources finds its superseded records
  * scan      reads each split with that {@link Hindsight}
  * </pre>
@@ -66,16 +70,25 @@ public final class FirstPass {
   }
 
   /** In the driver: has the scan of this kind read the stages that the rules need. */
-  public static ScanStage before(ScanStage scan, String kind, LinkRules.Reading rules) {
+  public static ScanStage before(
+      Stages stages, ScanStage scan, String kind, LinkRules.Reading rules) throws IOException {
     if (rules.latestBy().isEmpty() && rules.redirects().isEmpty()) {
       return scan;
     }
     int buckets = Math.clamp(scan.stage().tasks(), 1, MOST_BUCKETS);
     Stage noted = scan.alongside(NOTE + kind, Wire.encode(Integer.class, buckets));
-    return rules.latestBy().isEmpty()
-        ? scan.reading(noted)
-        : scan.reading(noted)
-            .reading(Stage.of(COMPARE + kind, new byte[0], buckets).reading(noted));
+    if (rules.latestBy().isEmpty()) {
+      return scan.reading(noted);
+    }
+    String column = rules.latestBy().get().columns().findFirst().orElseThrow();
+    VersionTypes.Bound types =
+        stages.decide(
+            "types of versions",
+            noted.identity(),
+            VersionTypes.Bound.class,
+            () -> VersionTypes.bind(column, ScanStage.summariesOf(stages, noted), stages::note));
+    byte[] command = Wire.encode(VersionTypes.Bound.class, types);
+    return scan.reading(noted).reading(Stage.of(COMPARE + kind, command, buckets).reading(noted));
   }
 
   /** On a worker: defines the stages before the scan of this kind. */
@@ -83,7 +96,12 @@ public final class FirstPass {
     runner.define(
         NOTE + kind,
         (buckets, _) -> ScanStage.work(task -> noting(task, Wire.decode(Integer.class, buckets))));
-    runner.define(COMPARE + kind, (_, _) -> LatestRecords::compare);
+    runner.define(
+        COMPARE + kind,
+        (bound, _) -> {
+          VersionTypes.Bound types = Wire.decode(VersionTypes.Bound.class, bound);
+          return task -> LatestRecords.compare(task, types::isText);
+        });
   }
 
   /** How a task of the scan reads one of its splits. */
@@ -135,7 +153,8 @@ public final class FirstPass {
 
   private ScanStage.Reader noting(Task task, int buckets) {
     Sections output = new Sections(task);
-    LatestRecords versions = new LatestRecords(output, buckets);
+    VersionTypes types = new VersionTypes(rules.latestBy().orElse(null) instanceof Expression.Call);
+    LatestRecords versions = new LatestRecords(output, buckets, types);
     EdgeReader reader =
         reader(options, new Hindsight(new long[0], Optional.empty(), Optional.of(versions)));
     return new ScanStage.Reader() {
@@ -159,7 +178,7 @@ public final class FirstPass {
       @Override
       public byte[] finish() {
         output.flush();
-        return new byte[0];
+        return types.summary();
       }
     };
   }

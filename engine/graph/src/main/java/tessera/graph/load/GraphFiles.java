@@ -167,7 +167,7 @@ public record GraphFiles(
         changes.removed().isPresent()
             ? splitUnlessEmpty(reader.ofLists(), FileInput.of(changes.removed().get()), splitBytes)
             : List.of());
-    List<List<List<Split>>> batchesOfPaths = new ArrayList<>();
+    List<ChangeBatches> batchesOfPaths = new ArrayList<>();
     for (String path : changes.paths()) {
       List<Split> changed =
           changes.since().isPresent()
@@ -175,9 +175,11 @@ public record GraphFiles(
                   edges.withLocations(List.of(path)), changes.since().get(), splitBytes)
               : splitUnlessEmpty(reader, edges.withLocations(List.of(path)), splitBytes);
       batchesOfPaths.add(
-          store.rules().isEarlier() ? List.of(changed) : ChangeBatches.of(path, changed));
+          store.rules().isEarlier()
+              ? ChangeBatches.whole(changed)
+              : ChangeBatches.of(path, changes.batchBy(), changed));
     }
-    batchesOfPaths.forEach(inputs::addAll);
+    batchesOfPaths.forEach(path -> inputs.addAll(path.batches()));
     if (check.isPresent()) {
       check.get().once(saved, inputs.get(EDGES), batchesOfPaths, inputs.get(VERTICES));
     }

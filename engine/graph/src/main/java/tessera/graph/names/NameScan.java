@@ -148,7 +148,7 @@ final class NameScan implements Numbering.Source {
 
   private Recorded readFirst(SavedNames saved) throws IOException {
     ScanStage first =
-        FirstPass.before(ScanStage.first(stages, kind, scanCommand, files), kind, rules);
+        FirstPass.before(stages, ScanStage.first(stages, kind, scanCommand, files), kind, rules);
     long key = Stage.hash(first.stage().identity(), saved.fingerprint());
     Recorded settled =
         stages.decide(
@@ -178,7 +178,7 @@ final class NameScan implements Numbering.Source {
   private ScanStage listed() throws IOException {
     if (scan == null) {
       scan = ScanStage.again(stages, kind, scanCommand, files, recorded.splits, location);
-      scan = FirstPass.before(scan, kind, rules);
+      scan = FirstPass.before(stages, scan, kind, rules);
     }
     return scan;
   }

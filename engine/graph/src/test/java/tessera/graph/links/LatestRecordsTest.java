@@ -30,7 +30,7 @@ class LatestRecordsTest {
     try (LocalFiles files = new LocalFiles(counting(LocalDisk.class, Storage.localDisk(disk)))) {
       LoneTask noting = new LoneTask(List.of(), files.create());
       Sections sections = new Sections(noting);
-      LatestRecords versions = new LatestRecords(sections, 1);
+      LatestRecords versions = new LatestRecords(sections, 1, new VersionTypes(false));
       for (long record = 0; record < 2L * sources; record++) {
         byte[] source = ("x".repeat(1000) + record % sources).getBytes(UTF_8);
         versions.add(new ByteSlice().set(source, 0, source.length), record / sources, record);
@@ -40,7 +40,7 @@ class LatestRecordsTest {
       List<Block> bucket = noting.finish().blocks(1);
       LoneTask comparing = new LoneTask(bucket, files.create());
 
-      LatestRecords.compare(comparing);
+      LatestRecords.compare(comparing, _ -> false);
 
       assertThat(
               LatestRecords.supersededIn(
