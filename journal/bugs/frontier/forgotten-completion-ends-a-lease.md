@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Tests.** `RepeatedCompletionTest.forgottenRepeatWithTheLatestDateEndsNoLease` and `oldRepeatWithALaterDateThanTheUrlHasChangesNothing`. Both failed without the fix.
 
-**Cost.** None while a URL's dates grow. Otherwise it takes up to 2 KiB, and after 256 completions with one date its leases run to their end. That holds at once for a URL of which an earlier release has forgotten a completion with that date. A repeat from over 256 completions ago [could still postpone or finish the URL](old-repeat-postpones-or-finishes-a-url.md).
+**Cost.** None while a URL's dates grow. Otherwise it takes up to 2 KiB, and after 256 completions with one date its leases run to their end. That holds at once for a URL of which an earlier release has forgotten a completion with that date. A repeat from over 256 completions ago [could postpone or finish the URL until a later fix](old-repeat-postpones-or-finishes-a-url.md).

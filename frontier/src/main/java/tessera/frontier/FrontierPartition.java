@@ -157,46 +157,64 @@ final class FrontierPartition {
 
   private Answer putAll(RoundWrites round, Command.Put asked) {
     List<Integer> deferred = new ArrayList<>();
+    List<Integer> refused = new ArrayList<>();
     for (int at = 0; at < asked.items().size(); at++) {
       Command.Item item = asked.items().get(at);
       if (deduplicationLog.mayBeDeletedSince(item.url().queue(), asked.began())) {
         deferred.add(at);
-      } else {
-        put(round, item, asked.today());
+      } else if (put(round, item, asked.today()) == Outcome.REFUSED) {
+        refused.add(at);
       }
     }
-    return deferred.isEmpty()
+    return deferred.isEmpty() && refused.isEmpty()
         ? new Answer.Done(asked.items().size())
-        : new Answer.Deferred(deferred, deduplicationLog.nextSerial());
+        : new Answer.Deferred(deferred, refused, deduplicationLog.nextSerial());
   }
 
-  private void put(RoundWrites round, Command.Item item, long today) {
+  /** What an item's completion does to its queue. */
+  private enum Outcome {
+    UNCHANGED,
+    MOVED,
+    REFUSED
+  }
+
+  private Outcome put(RoundWrites round, Command.Item item, long today) {
     Queue queue = queues.findOrAdd(round, item.url().queue());
     int known = queue.members.count();
     int slot = queue.discover(round, item.url());
-    boolean moved = item.completion().isPresent() && complete(round, queue, slot, item, today);
-    if (moved || queue.members.count() > known) {
+    Outcome outcome = item.completion().isPresent() ? complete(round, queue, slot, item, today) : Outcome.UNCHANGED;
+    if (outcome == Outcome.MOVED || queue.members.count() > known) {
       changed(queue);
     }
+    return outcome;
   }
 
-  /** Applies an item's completion unless that is unsafe, and says whether its queue changed. */
-  private boolean complete(
+  /** Applies an item's completion unless that is unsafe. */
+  private Outcome complete(
       RoundWrites round, Queue queue, int slot, Command.Item item, long today) {
     Completion completion = item.completion().orElseThrow();
     StoredUrl before = queue.stored(round, slot);
     if (before.hasApplied(completion) || before.endangeredBy(completion, today)) {
-      return false;
+      return Outcome.UNCHANGED;
     }
     StoredUrl after = before.completed(completion, item.url().metadata(), today);
+    if (after.completions().overflows(today)) {
+      if (completion.hasOwnId()) {
+        // The row may have noted the hour from which it waits for room.
+        round.urls().replace(queue.key(slot), before.remembering(after.completions().withoutNewest(false)));
+        return Outcome.REFUSED;
+      }
+      // Without an id a repeat may postpone or finish the URL anyway, so forgetting breaks no promise.
+      after = after.remembering(after.completions().withoutNewest(true));
+    }
     if (before.mayBeRepeat(completion) && leases.holds(queue, slot)) {
       // The lease may be from a controller whose clock is ahead, so no date shows it is over.
       round.urls().replace(queue.key(slot), after);
       leases.postpone(round, queue, slot, after.date());
-      return false;
+      return Outcome.UNCHANGED;
     }
     queue.complete(round, slot, before, after, leases.end(round, queue, slot));
-    return true;
+    return Outcome.MOVED;
   }
 
   private long make(RoundWrites round, Change change) {

@@ -89,6 +89,10 @@ record StoredUrl(int scheme, String rest, byte[] metadata, long date, Completion
         scheme, rest, newMetadata, completion.date(), completions.with(completion, today));
   }
 
+  StoredUrl remembering(Completions other) {
+    return new StoredUrl(scheme, rest, metadata, date, other);
+  }
+
   /**
    * Of two records of one URL, the one that keeps it away for longer, with the completions of both.
    */

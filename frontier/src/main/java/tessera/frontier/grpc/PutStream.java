@@ -207,6 +207,7 @@ final class PutStream implements StreamObserver<URLItem> {
   private void save(List<Pending> batch, Deferred deferred) {
     AckMessage.Status status = AckMessage.Status.FAIL;
     List<Pending> settled = batch;
+    List<Pending> refused = new ArrayList<>();
     try {
       Map<Integer, List<Pending>> shares = new LinkedHashMap<>();
       Map<Integer, Command.Put> puts = new LinkedHashMap<>();
@@ -223,13 +224,20 @@ final class PutStream implements StreamObserver<URLItem> {
             .items()
             .add(new Command.Item(url, pending.item.completion()));
       }
-      settled = deferred.takeFrom(shares, partitions.ask(puts, Answer.class));
+      settled = deferred.takeFrom(shares, partitions.ask(puts, Answer.class), refused);
       status = AckMessage.Status.OK;
     } catch (RuntimeException e) {
       LoggerFactory.getLogger(PutStream.class)
           .warn("{} URLs may not have been saved: {}", batch.size(), e.toString());
     } finally {
       settle(settled, status);
+    }
+    if (!refused.isEmpty()) {
+      LoggerFactory.getLogger(PutStream.class)
+          .warn(
+              "{} completions failed, since {} has had too many within a day to remember their ids",
+              refused.size(), refused.getFirst().item.url().text());
+      settle(refused, AckMessage.Status.FAIL);
     }
   }
 
@@ -279,16 +287,17 @@ final class PutStream implements StreamObserver<URLItem> {
           (partition, serial) -> beganByPartition.merge(partition, serial, Math::max));
     }
 
-    /** Takes those that were not stored, and returns the others. */
-    List<Pending> takeFrom(Map<Integer, List<Pending>> shares, Map<Integer, Answer> answers) {
+    /** Takes those that were deferred, lists those that were refused, and returns the others. */
+    List<Pending> takeFrom(Map<Integer, List<Pending>> shares, Map<Integer, Answer> answers, List<Pending> refused) {
       List<Pending> stored = new ArrayList<>();
       shares.forEach(
           (partition, share) -> {
             if (answers.get(partition) instanceof Answer.Deferred answer) {
               beganByPartition.put(partition, answer.began());
               Set<Integer> left = new HashSet<>(answer.items());
+              Set<Integer> failed = new HashSet<>(answer.refused());
               for (int at = 0; at < share.size(); at++) {
-                (left.contains(at) ? items : stored).add(share.get(at));
+                (left.contains(at) ? items : failed.contains(at) ? refused : stored).add(share.get(at));
               }
             } else {
               stored.addAll(share);

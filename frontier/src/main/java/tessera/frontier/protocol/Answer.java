@@ -12,8 +12,10 @@ public sealed interface Answer {
   /**
    * All items were stored but those at these positions. If their crawler still waits, send them
    * again with this {@link Command.Put#began}.
+   *
+   * @param refused the positions of others that fail, since their URLs can remember no more ids
    */
-  record Deferred(List<Integer> items, long began) implements Answer {}
+  record Deferred(List<Integer> items, List<Integer> refused, long began) implements Answer {}
 
   /**
    * The change was not made, because the partition has forgotten what was changed since it began.

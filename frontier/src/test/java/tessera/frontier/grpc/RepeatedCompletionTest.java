@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,7 +27,8 @@ import tessera.frontier.protocol.Url;
 /** One URL, whose completions arrive any number of times and however late. */
 class RepeatedCompletionTest {
   private static final Url URL = new Url(new QueueName("crawl", "a"), "http://a/", new byte[0]);
-  private static final long YEAR = 365 * 24 * 3600;
+  private static final long DAY = 24 * 3600;
+  private static final long YEAR = 365 * DAY;
 
   private final FakeFrontier frontier = new FakeFrontier(1);
   private long today = 1_800_000_000;
@@ -154,9 +154,7 @@ class RepeatedCompletionTest {
     assertThat(leased()).isTrue();
   }
 
-  /** Passes only while its bug shows. */
   @Test
-  @Tag("known-bug")
   void repeatDoesNotFinishAUrlThatWasFinishedAndBroughtBackHundredsOfTimes() {
     for (int fetch = 0; fetch < 300; fetch++) {
       put(fetch("end " + fetch, Completion.NEVER));
@@ -165,7 +163,85 @@ class RepeatedCompletionTest {
 
     put(fetch("end 0", Completion.NEVER));
 
-    assertThat(leased()).as("the bug shows").isFalse();
+    assertThat(leased()).isTrue();
+  }
+
+  @Test
+  void fullRowFailsFurtherIdsUntilADayHasPassed() {
+    for (int fetch = 0; fetch < 1024; fetch++) {
+      assertThat(put(fetch("end " + fetch, Completion.NEVER))).isTrue();
+    }
+    assertThat(put(fetch("again", today))).as("a date that has come needs no room").isTrue();
+    frontier.recover();
+
+    today += DAY;
+    assertThat(put(fetch("one more", Completion.NEVER))).isFalse();
+    assertThat(put(fetch("end 0", Completion.NEVER))).as("a repeat is acknowledged").isTrue();
+    assertThat(leased()).isTrue();
+
+    today += 3600;
+    assertThat(put(fetch("one more", Completion.NEVER))).isTrue();
+    frontier.advance(Duration.ofMinutes(2));
+    assertThat(leased()).isFalse();
+  }
+
+  @Test
+  void completionWithoutAnIdCountsThoughTheRowIsFull() {
+    for (int fetch = 0; fetch < 1024; fetch++) {
+      put(fetch("end " + fetch, Completion.NEVER));
+    }
+    put(fetch("again", today));
+
+    assertThat(put(fetch("", Completion.NEVER))).isTrue();
+    assertThat(leased()).isFalse();
+
+    put(fetch("once more", today));
+    put(fetch("end 0", Completion.NEVER));
+    assertThat(leased()).as("it pushed out no other").isTrue();
+  }
+
+  @Test
+  void crawlerIsAnsweredFailForThatItemAlone() throws Exception {
+    for (int fetch = 0; fetch < 1024; fetch++) {
+      put(fetch("end " + fetch, Completion.NEVER));
+    }
+    URLItem other = Stubs.discovered("http://a/other");
+
+    try (Stubs stubs = new Stubs(frontier::call)) {
+      assertThat(stubs.put(other, fetch("one more", Completion.NEVER), fetch("end 0", Completion.NEVER)))
+          .extracting(ack -> ack.getID() + " " + ack.getStatus())
+          .containsExactlyInAnyOrder("http://a/other OK", "one more FAIL", "end 0 OK");
+    }
+  }
+
+  /** Bursts and lulls, with dates that pass meanwhile. Only a day of over 500 may have failures. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void noAcknowledgedIdIsForgottenWithinADay(int seed) {
+    record Sent(URLItem item, long at) {}
+    Random random = new Random(seed);
+    List<Sent> acknowledged = new ArrayList<>();
+    int mostGap = 1;
+    for (int fetch = 0; fetch < 4000; fetch++) {
+      if (fetch % 500 == 0) {
+        mostGap = seed == 1 ? 0 : List.of(2, 40, 400, 2000).get(random.nextInt(4));
+      }
+      today += mostGap == 0 ? DAY / 450 : random.nextInt(mostGap);
+      long[] dates = {Completion.NEVER, Completion.NEVER, today + YEAR, today + 1 + random.nextInt(9000)};
+      URLItem item = fetch("end " + fetch, dates[random.nextInt(dates.length)]);
+      if (put(item)) {
+        acknowledged.add(new Sent(item, today));
+      } else {
+        assertThat(acknowledged).as("lately").filteredOn(each -> each.at > today - 3 * DAY).hasSizeGreaterThan(500);
+        assertThat(mostGap).as("450 a day never fail").isPositive();
+      }
+      List<Sent> recent = acknowledged.stream().filter(each -> each.at >= today - DAY).toList();
+      if (!recent.isEmpty()) {
+        long before = nextFetch();
+        put(recent.get(random.nextInt(Math.min(recent.size(), 20))).item);
+        assertThat(nextFetch()).isEqualTo(before);
+      }
+    }
   }
 
   @Test
@@ -244,9 +320,14 @@ class RepeatedCompletionTest {
     return URLItem.newBuilder().setID(id).setKnown(known.setInfo(info)).build();
   }
 
-  private void put(URLItem item) {
+  private long nextFetch() {
+    return ((Answer.Page) run(new Command.Find(URL))).urls().getFirst().date();
+  }
+
+  /** Whether it was acknowledged. */
+  private boolean put(URLItem item) {
     Items.Parsed parsed = Items.parse(item).orElseThrow();
-    run(new Command.Put(List.of(new Command.Item(parsed.url(), parsed.completion())), today));
+    return run(new Command.Put(List.of(new Command.Item(parsed.url(), parsed.completion())), today)) instanceof Answer.Done;
   }
 
   private Completion complete(long date) {
