@@ -34,6 +34,7 @@ The bug in TSV was a fast loop that accepted what the slow one refused. `FastPat
 
 ## Days in one `--changes`
 
+This part is replaced by [stated order](stated-order.md).
 Layering every match of a glob would break `part-*`, whose rows must add up. Finding pages that occur in two directories would be exact, but cannot say which is meant when it finds one.
 So names decide: dates and `day=N` are layers in numeric order, parts and other partitions add up, and the rest is refused.
 

@@ -1,6 +1,6 @@
 # A column means the same in every file of an input
 
-Date: 2027-01-09. Status: standing.
+Date: 2027-01-09. Status: standing. Its part on types is replaced by [stated types](stated-types.md).
 
 ## The problem
 

@@ -1,6 +1,6 @@
 # Which version of a table a job reads
 
-Date: 2027-01-09. Status: standing.
+Date: 2027-01-09. Status: standing for the pin. Its last two parts are replaced by [stated order](stated-order.md).
 
 ## The problem
 

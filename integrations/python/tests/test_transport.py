@@ -52,6 +52,12 @@ class TransportTest(unittest.TestCase):
         self.assertNotIn("memory", request)
         self.assertEqual(request["checkpoint_every"], 0)
 
+    def test_keys_of_batches_may_be_a_list(self) -> None:
+        with mock.patch("tessera.cluster.Transport"):
+            cluster = tessera.Cluster("cluster")
+        cluster.run("import", batch_by=["day", "hour"])
+        self.assertEqual(cluster._transport.change.call_args.args[2]["arguments"], ["--batch-by", "day,hour"])
+
     def test_answer_that_takes_long_is_waited_for_by_a_later_attempt(self):
         transport, now = ScriptedTransport(timeout=200), [0]
 

@@ -9,3 +9,5 @@ Date: 2027-01-09. Status: fixed for years of four digits.
 **Fix.** A field with a year is never prose, so its record is bad. `25/01/20 EST` is still text, as `1-2-34 Shibuya` must be.
 
 **Test.** Rows of `UntypedTest.timeThatCannotBeReadIsNotOrderedByItsCharacters`, seen to fail without the fix. Nobody else has checked the fix.
+
+**Since then** [stated types](../../decisions/stated-types.md) have replaced this fix, its cost and its tests.

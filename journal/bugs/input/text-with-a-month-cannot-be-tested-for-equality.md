@@ -11,3 +11,5 @@ Date: 2027-01-09. Status: fixed. No release had it.
 **Test.** `TextBesideTimesTest`.
 
 **Cost.** `Jan 5 2027` again differs from `'2027-01-05'` without a refusal, as in 0.2.0. `timeThatCannotBeReadEqualsItsOtherSpelling` shows it.
+
+**Since then** [stated types](../../decisions/stated-types.md) have replaced this fix, its cost and its tests.

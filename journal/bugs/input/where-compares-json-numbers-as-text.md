@@ -11,3 +11,5 @@ Date: 2027-01-09. Status: fixed.
 **Test.** `ColumnBindingTest.numbersAreComparedAsNumbers` and `SameAnswerAsSqlTest`, seen to fail without the fix.
 
 **Cost.** Two fields of CSV that hold codes of digits are now ordered as numbers; `lower(a) < lower(b)` orders them as text. A comparison of text first looks at its spelling, which was not timed.
+
+**Since then** [stated types](../../decisions/stated-types.md) have replaced this fix, its cost and its tests.

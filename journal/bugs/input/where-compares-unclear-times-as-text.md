@@ -13,3 +13,5 @@ Date: 2027-01-09. Status: fixed.
 **What failed.** The rule first [refused prose, and tests for equality](text-with-a-month-cannot-be-tested-for-equality.md).
 
 **Not covered.** If neither side can be read as a time, as in `day >= '01/02/2027'`, both are text, as in SQL.
+
+**Since then** [stated types](../../decisions/stated-types.md) have replaced this fix, its cost and its tests.

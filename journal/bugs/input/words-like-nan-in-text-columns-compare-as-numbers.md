@@ -11,3 +11,5 @@ Date: 2027-01-09. Status: fixed. No release had it.
 **Test.** `NotFiniteValuesTest.twoWordsOfCsvAreText`.
 
 **Cost.** In columns of doubles, `NaN = NaN` and `NaN > -inf` hold again, as in 0.2.0. One record cannot tell them from names. `twoFieldsWithoutDigitsAreComparedAsNumbers` shows it.
+
+**Since then** [stated types](../../decisions/stated-types.md) have replaced this fix, its cost and its tests.

@@ -9,8 +9,9 @@ import tessera.frontier.protocol.Command.Completion;
  * in {@code marks}, or said never, or has a date no later than {@link #forgottenDate}.
  *
  * <p>A mark is <i>ahead</i> if its repeat could still postpone or finish the URL. The last 256 of
- * those stay for good, and older ones for at least a day. Marks have no times of their own. Instead,
- * a row with over 256 notes the hour, and how many marks it has by then; a day later those may go.
+ * those stay for good, and older ones for at least a day. Marks have no times of their own.
+ * Instead, a row with over 256 notes the hour, and how many marks it has by then; a day later those
+ * may go.
  *
  * @param marks each a date in the upper half and a stamp in the lower; distinct, and newest last
  * @param forgottenUpTo from the top: 21 bits for that hour, 11 for that number of marks, and 32 for

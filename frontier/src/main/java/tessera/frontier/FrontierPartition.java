@@ -182,7 +182,10 @@ final class FrontierPartition {
     Queue queue = queues.findOrAdd(round, item.url().queue());
     int known = queue.members.count();
     int slot = queue.discover(round, item.url());
-    Outcome outcome = item.completion().isPresent() ? complete(round, queue, slot, item, today) : Outcome.UNCHANGED;
+    Outcome outcome =
+        item.completion().isPresent()
+            ? complete(round, queue, slot, item, today)
+            : Outcome.UNCHANGED;
     if (outcome == Outcome.MOVED || queue.members.count() > known) {
       changed(queue);
     }
@@ -201,10 +204,13 @@ final class FrontierPartition {
     if (after.completions().overflows(today)) {
       if (completion.hasOwnId()) {
         // The row may have noted the hour from which it waits for room.
-        round.urls().replace(queue.key(slot), before.remembering(after.completions().withoutNewest(false)));
+        round
+            .urls()
+            .replace(queue.key(slot), before.remembering(after.completions().withoutNewest(false)));
         return Outcome.REFUSED;
       }
-      // Without an id a repeat may postpone or finish the URL anyway, so forgetting breaks no promise.
+      // Without an id a repeat may postpone or finish the URL anyway, so forgetting breaks no
+      // promise.
       after = after.remembering(after.completions().withoutNewest(true));
     }
     if (before.mayBeRepeat(completion) && leases.holds(queue, slot)) {

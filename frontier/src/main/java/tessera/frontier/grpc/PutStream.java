@@ -236,7 +236,8 @@ final class PutStream implements StreamObserver<URLItem> {
       LoggerFactory.getLogger(PutStream.class)
           .warn(
               "{} completions failed, since {} has had too many within a day to remember their ids",
-              refused.size(), refused.getFirst().item.url().text());
+              refused.size(),
+              refused.getFirst().item.url().text());
       settle(refused, AckMessage.Status.FAIL);
     }
   }
@@ -288,7 +289,8 @@ final class PutStream implements StreamObserver<URLItem> {
     }
 
     /** Takes those that were deferred, lists those that were refused, and returns the others. */
-    List<Pending> takeFrom(Map<Integer, List<Pending>> shares, Map<Integer, Answer> answers, List<Pending> refused) {
+    List<Pending> takeFrom(
+        Map<Integer, List<Pending>> shares, Map<Integer, Answer> answers, List<Pending> refused) {
       List<Pending> stored = new ArrayList<>();
       shares.forEach(
           (partition, share) -> {
@@ -297,7 +299,8 @@ final class PutStream implements StreamObserver<URLItem> {
               Set<Integer> left = new HashSet<>(answer.items());
               Set<Integer> failed = new HashSet<>(answer.refused());
               for (int at = 0; at < share.size(); at++) {
-                (left.contains(at) ? items : failed.contains(at) ? refused : stored).add(share.get(at));
+                (left.contains(at) ? items : failed.contains(at) ? refused : stored)
+                    .add(share.get(at));
               }
             } else {
               stored.addAll(share);

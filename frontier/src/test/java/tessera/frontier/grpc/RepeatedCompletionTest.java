@@ -208,7 +208,9 @@ class RepeatedCompletionTest {
     URLItem other = Stubs.discovered("http://a/other");
 
     try (Stubs stubs = new Stubs(frontier::call)) {
-      assertThat(stubs.put(other, fetch("one more", Completion.NEVER), fetch("end 0", Completion.NEVER)))
+      assertThat(
+              stubs.put(
+                  other, fetch("one more", Completion.NEVER), fetch("end 0", Completion.NEVER)))
           .extracting(ack -> ack.getID() + " " + ack.getStatus())
           .containsExactlyInAnyOrder("http://a/other OK", "one more FAIL", "end 0 OK");
     }
@@ -227,12 +229,17 @@ class RepeatedCompletionTest {
         mostGap = seed == 1 ? 0 : List.of(2, 40, 400, 2000).get(random.nextInt(4));
       }
       today += mostGap == 0 ? DAY / 450 : random.nextInt(mostGap);
-      long[] dates = {Completion.NEVER, Completion.NEVER, today + YEAR, today + 1 + random.nextInt(9000)};
+      long[] dates = {
+        Completion.NEVER, Completion.NEVER, today + YEAR, today + 1 + random.nextInt(9000)
+      };
       URLItem item = fetch("end " + fetch, dates[random.nextInt(dates.length)]);
       if (put(item)) {
         acknowledged.add(new Sent(item, today));
       } else {
-        assertThat(acknowledged).as("lately").filteredOn(each -> each.at > today - 3 * DAY).hasSizeGreaterThan(500);
+        assertThat(acknowledged)
+            .as("lately")
+            .filteredOn(each -> each.at > today - 3 * DAY)
+            .hasSizeGreaterThan(500);
         assertThat(mostGap).as("450 a day never fail").isPositive();
       }
       List<Sent> recent = acknowledged.stream().filter(each -> each.at >= today - DAY).toList();
@@ -327,7 +334,8 @@ class RepeatedCompletionTest {
   /** Whether it was acknowledged. */
   private boolean put(URLItem item) {
     Items.Parsed parsed = Items.parse(item).orElseThrow();
-    return run(new Command.Put(List.of(new Command.Item(parsed.url(), parsed.completion())), today)) instanceof Answer.Done;
+    return run(new Command.Put(List.of(new Command.Item(parsed.url(), parsed.completion())), today))
+        instanceof Answer.Done;
   }
 
   private Completion complete(long date) {
