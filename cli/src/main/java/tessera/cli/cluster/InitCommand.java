@@ -3,11 +3,13 @@ package tessera.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.cli.command.Action;
+import tessera.core.records.Inheritance;
 import tessera.net.cluster.ClusterDirectory;
 
 /** {@code tessera cluster init}. */
@@ -50,10 +52,12 @@ final class InitCommand implements Action {
   @Override
   public void perform() throws IOException {
     ClusterDirectory.requireNew(directory);
-    store.applyTo(ClusterDirectory.create(directory, controllers, zookeeper, validity.duration));
+    Optional<Inheritance> inheritance = store.inheritanceFor(directory);
+    store.applyTo(
+        ClusterDirectory.create(directory, controllers, zookeeper, validity.duration), inheritance);
     if (!zookeeper.isEmpty()) {
       System.err.println("Set up TLS to ZooKeeper in " + directory.resolve("zookeeper.properties"));
-    } else {
+    } else if (store.store.isEmpty()) {
       System.err.println(durability(controllers.size()));
     }
     System.err.println("Copy " + directory + " to every machine, keeping its permissions.");

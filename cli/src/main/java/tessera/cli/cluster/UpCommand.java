@@ -12,6 +12,7 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
 import tessera.cli.status.StatusJson;
+import tessera.core.records.Inheritance;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.DurableFiles;
 import tessera.protocol.Status;
@@ -64,13 +65,15 @@ final class UpCommand implements Action {
     if (Files.notExists(directory.resolve(LocalCluster.LOCK))) {
       ClusterDirectory.requireNew(directory);
     }
+    Optional<Inheritance> inheritance = store.inheritanceFor(directory);
     Path home = DurableFiles.createDirectory(directory).toRealPath();
     try (FileChannel _ = LocalCluster.lock(home)) {
-      ClusterDirectory cluster = store.applyTo(openOrCreate(home));
-      if (!cluster.zooKeeper().isEmpty()) {
+      ClusterDirectory opened = openOrCreate(home);
+      if (!opened.zooKeeper().isEmpty()) {
         // Refused here, and not by each controller in turn.
-        var _ = cluster.zooKeeperSettings();
+        var _ = opened.zooKeeperSettings();
       }
+      ClusterDirectory cluster = store.applyTo(opened, inheritance);
       ClusterSize size = size(home);
       size.write(home);
       LocalCluster local = new LocalCluster(home, cluster.controllers().size(), size, false);

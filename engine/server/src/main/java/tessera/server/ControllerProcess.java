@@ -85,7 +85,12 @@ public record ControllerProcess(
             state.path.toString(),
             dashboard,
             cluster.controllers(),
-            DefaultStore.follow(cluster));
+            DefaultStore.follow(cluster),
+            cluster.id(),
+            cluster.inheritedRecords());
+    if (!cluster.store().isEmpty()) {
+      environment.files().prepare(cluster.store());
+    }
 
     Scheduler scheduler = process.scheduler();
     JarDirectory jars = new JarDirectory(environment.files(), settings.stateDirectory());

@@ -52,6 +52,8 @@ public final class Cluster {
 
   private final World world;
   private final ClusterShape shape;
+  private final String id;
+  private final String inheritedRecords;
   private final SimulatedEnsemble ensemble;
   private final List<Machine> controllers = new ArrayList<>();
   private final Map<Machine, Identity> workers = new LinkedHashMap<>();
@@ -63,7 +65,7 @@ public final class Cluster {
   private final Map<Machine, Member> members = new HashMap<>();
   private int names;
   private long controllersStarted;
-  private String defaultStore = "";
+  private String defaultStore;
   private List<String> outsideServers = List.of();
 
   private record Identity(
@@ -71,17 +73,35 @@ public final class Cluster {
 
   /** Starts every node. */
   public Cluster(World world, ClusterShape shape) {
+    this(world, shape, "", "", "");
+  }
+
+  /**
+   * Starts one of several clusters in a world.
+   *
+   * @param id begins the names of its machines, but not those of its workers
+   * @param inheritedRecords the name in its store of the records that it starts from, or empty
+   */
+  public Cluster(
+      World world, ClusterShape shape, String id, String store, String inheritedRecords) {
+    this.id = id;
+    this.inheritedRecords = inheritedRecords;
+    defaultStore = store;
     this.world = world;
     this.shape = shape;
     ensemble = new SimulatedEnsemble(world, shape.sessionNanos());
     for (int i = 0; i < shape.controllers(); i++) {
-      controllers.add(world.addMachine("controller-" + i));
+      controllers.add(world.addMachine(id + "controller-" + i));
     }
     ensemble.embedIn(controllers);
     controllers.forEach(this::start);
     for (int i = 0; i < shape.workers(); i++) {
       addWorker();
     }
+  }
+
+  public String id() {
+    return id.isEmpty() ? "cluster" : id;
   }
 
   public World world() {
@@ -181,7 +201,7 @@ public final class Cluster {
   public void addWorker(long memoryBytes, long heapBytes) {
     String name = "worker-" + names++;
     String rack = shape.racks() == 0 ? "" : "rack-" + names % shape.racks();
-    Machine machine = world.addMachine(name);
+    Machine machine = world.addMachine(id + name);
     workers.put(
         machine,
         new Identity(
@@ -248,7 +268,15 @@ public final class Cluster {
       long incarnation = ++controllersStarted << 32;
       var settings =
           new ControllerSettings(
-              machine.name(), incarnation, 1, STATE, "", addresses(), () -> defaultStore);
+              machine.name(),
+              incarnation,
+              1,
+              STATE,
+              "",
+              addresses(),
+              () -> defaultStore,
+              id(),
+              inheritedRecords);
       process.post(
           () -> {
             var node =

@@ -15,7 +15,27 @@ final class Machine {
   static final Path ROOT = Path.of(System.getProperty("tessera.root")).normalize();
   static final Path TARGET = Path.of(System.getProperty("tessera.target"));
 
+  private static final Path TESSERA = Path.of(System.getProperty("tessera.home"), "tessera");
+
   private Machine() {}
+
+  /** The packaged command, with the test's S3 server. */
+  static ProcessBuilder tessera(Object... words) {
+    ProcessBuilder command = command(words);
+    command.command().addFirst(TESSERA.toString());
+    command.environment().putAll(S3Server.ENVIRONMENT);
+    return command;
+  }
+
+  static Path jarOfInputCounters(Path scratch) {
+    Path tools = Path.of(System.getProperty("java.home"), "bin");
+    Path source = ROOT.resolve("verification/faults/jobs/InputCounters.java");
+    Path classes = scratch.resolve("classes");
+    Path jar = scratch.resolve("job.jar");
+    run(tools.resolve("javac"), "-cp", TESSERA.resolveSibling("lib/*"), "-d", classes, source);
+    run(tools.resolve("jar"), "cf", jar, "-C", classes, ".");
+    return jar;
+  }
 
   static Path scratch(String name) throws IOException {
     return Files.createTempDirectory(TARGET, name);

@@ -23,11 +23,17 @@ final class S3Server {
   /** What a process needs to reach it. */
   static final Map<String, String> ENVIRONMENT =
       Map.of(
-          "AWS_ENDPOINT_URL", ENDPOINT,
-          "AWS_ACCESS_KEY_ID", "tester",
-          "AWS_SECRET_ACCESS_KEY", SECRET);
+          "AWS_ENDPOINT_URL",
+          ENDPOINT,
+          "AWS_EC2_METADATA_DISABLED",
+          "true",
+          "AWS_ACCESS_KEY_ID",
+          "tester",
+          "AWS_SECRET_ACCESS_KEY",
+          SECRET);
 
   static {
+    System.setProperty("aws.disableEc2Metadata", "true");
     System.setProperty("aws.accessKeyId", "tester");
     System.setProperty("aws.secretAccessKey", SECRET);
     try {

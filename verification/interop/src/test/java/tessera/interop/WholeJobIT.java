@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static tessera.interop.Machine.tessera;
 import static tessera.interop.Store.FILES;
 
 import java.io.IOException;
@@ -32,7 +33,6 @@ import tessera.formats.generate.GraphWriter;
 
 /** Jobs run by the packaged command, on one cluster that loses a worker to each store. */
 class WholeJobIT {
-  private static final Path TESSERA = Path.of(System.getProperty("tessera.home"), "tessera");
   private static final String GRAPH = "generated:web?links=200K&seed=5";
   private static final int ITERATIONS = 200;
 
@@ -100,7 +100,13 @@ class WholeJobIT {
         LongStream.rangeClosed(1, 10_000).mapToObj(Long::toString).collect(joining("\n"));
     Store.write(home + "/in", numbers.getBytes(UTF_8));
     ProcessBuilder run =
-        tessera("run", "--jar", jarOfInputCounters(), "InputCounters", "--cluster", cluster);
+        tessera(
+            "run",
+            "--jar",
+            Machine.jarOfInputCounters(scratch),
+            "InputCounters",
+            "--cluster",
+            cluster);
     run.command().addAll(List.of("--input", home + "/in", "--checkpoints", home + "/saved"));
     run.command().addAll(List.of("--sum=50005000", "--name", job, "--detach"));
     Machine.run(run);
@@ -116,17 +122,6 @@ class WholeJobIT {
           .isEqualToIgnoringNewLines("42");
     }
     Machine.run(tessera("cancel", job, "--cluster", cluster));
-  }
-
-  private Path jarOfInputCounters() {
-    Path tools = Path.of(System.getProperty("java.home"), "bin");
-    Path source = Machine.ROOT.resolve("verification/faults/jobs/InputCounters.java");
-    Path classes = scratch.resolve("classes");
-    Path jar = scratch.resolve("job.jar");
-    Machine.run(
-        tools.resolve("javac"), "-cp", TESSERA.resolveSibling("lib/*"), "-d", classes, source);
-    Machine.run(tools.resolve("jar"), "cf", jar, "-C", classes, ".");
-    return jar;
   }
 
   @ParameterizedTest
@@ -317,13 +312,6 @@ class WholeJobIT {
         tessera("run", "pagerank", "--cluster", cluster, "--iterations", ITERATIONS);
     command.command().addAll(List.of("--input", input, "--output", output));
     command.command().addAll(List.of(more));
-    return command;
-  }
-
-  private static ProcessBuilder tessera(Object... words) {
-    ProcessBuilder command = Machine.command(words);
-    command.command().addFirst(TESSERA.toString());
-    command.environment().putAll(S3Server.ENVIRONMENT);
     return command;
   }
 }

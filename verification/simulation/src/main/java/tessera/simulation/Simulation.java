@@ -95,6 +95,9 @@ public final class Simulation {
   /** In the billion seeds from this one, half of the faults are {@link Fault#returningFiles}. */
   public static final long FIRST_RETURNING_FILES_SEED = 63_000_000_000L;
 
+  /** In the billion seeds from this one, clusters are lost whole: see {@link LostClusterRun}. */
+  public static final long FIRST_LOST_CLUSTER_SEED = 75_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
           FIRST_RETURNING_FILES_SEED,
@@ -196,7 +199,11 @@ public final class Simulation {
       watch.accept(world);
       Optional<Throwable> failure = Optional.empty();
       try {
-        new Simulation(world, seed).play();
+        if (seed - seed % SEEDS_IN_A_RANGE == FIRST_LOST_CLUSTER_SEED) {
+          new LostClusterRun(world).play();
+        } else {
+          new Simulation(world, seed).play();
+        }
       } catch (RuntimeException | AssertionError thrown) {
         failure = Optional.of(thrown);
       }

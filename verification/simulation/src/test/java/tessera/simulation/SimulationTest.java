@@ -64,6 +64,21 @@ public class SimulationTest {
   }
 
   @Test
+  void whatWasConfirmedOutlivesItsCluster() {
+    long first = Simulation.FIRST_LOST_CLUSTER_SEED;
+    Seeds seeds = Seeds.run(first, first + 59, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            "lost: every disk",
+            "lost: a cluster that goes on running",
+            "lost: every controller's disk",
+            "lost: two disks while the third controller is behind",
+            "a replaced cluster refused a request");
+  }
+
+  @Test
   void jobsWithTextIdsGiveTheSameOutputWhateverFails() {
     Seeds seeds = Seeds.run(Simulation.FIRST_TEXT_ID_SEED, Simulation.FIRST_TEXT_ID_SEED + 199, 5);
 

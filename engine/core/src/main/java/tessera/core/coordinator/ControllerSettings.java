@@ -11,6 +11,8 @@ import java.util.function.Supplier;
  * @param controllers every controller's address, its own included
  * @param defaultStore gives the {@code --store} of jobs that name none, or nothing, without
  *     blocking
+ * @param cluster the cluster's id
+ * @param inheritedRecords the name in that store of the records that it was started from, or empty
  */
 public record ControllerSettings(
     String name,
@@ -19,4 +21,6 @@ public record ControllerSettings(
     String stateDirectory,
     String dashboard,
     List<String> controllers,
-    Supplier<String> defaultStore) {}
+    Supplier<String> defaultStore,
+    String cluster,
+    String inheritedRecords) {}

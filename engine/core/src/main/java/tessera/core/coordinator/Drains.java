@@ -43,7 +43,7 @@ import tessera.protocol.Since;
  */
 final class Drains {
   private static final Logger LOG = LoggerFactory.getLogger(Drains.class);
-  private static final String KEY = "drained";
+  static final String KEY = "drained";
 
   /** Workers that were drained and never came back are forgotten, oldest first, beyond this. */
   private static final int MAX_REMEMBERED = 2000;

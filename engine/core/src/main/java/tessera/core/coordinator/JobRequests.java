@@ -10,6 +10,10 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.rpc.Permissions;
+import tessera.core.spi.RecordGate.Need;
+import tessera.core.store.StoreLayout;
 import tessera.protocol.Event;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -167,7 +171,45 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
 
   /** Answers once the job has events after the client's last, or has had none for a while. */
   void watch(Request.Watch watch, Consumer<Reply> client) {
-    withJob(watch.job(), client, job -> poll(job, watch.afterSerial(), client, MAX_POLLS));
+    withJob(
+        watch.job(),
+        client,
+        job -> poll(job, watch.afterSerial(), reply -> report(job, reply, client), MAX_POLLS));
+  }
+
+  /** An output is confirmed by its own files, but a table or a graph only by its record. */
+  private static void report(JobRun job, Reply progress, Consumer<Reply> client) {
+    JobMetadata metadata = job.metadata();
+    if (metadata.hasResult() && metadata.writes().savesInCluster()) {
+      metadata.term.await(Need.STORED, () -> client.accept(progress));
+    } else if (job.hasStopped()) {
+      metadata.term.await(Need.STORED_UNLESS_AWAY, () -> client.accept(progress));
+    } else {
+      client.accept(progress);
+    }
+  }
+
+  /** The replies of a job that has a copy in a store already wait for the record of that copy. */
+  void call(Request.Call call, Consumer<Reply> client) {
+    withJob(
+        call.job(),
+        client,
+        job -> {
+          Term term = job.metadata().term;
+          boolean hasCopy = StoreLayout.checkpointOf(job.metadata().spec()).isPresent();
+          Need need = Permissions.onlyReads(call) ? Need.STORED_UNLESS_AWAY : Need.STORED;
+          job.call(
+              call,
+              reply -> {
+                // The last replies of a job that ends do not wait for its copy.
+                if ((reply instanceof Reply.Served || reply instanceof Reply.Oversized)
+                    && (!hasCopy || job.metadata().hasResult())) {
+                  term.await(need, () -> client.accept(reply));
+                } else {
+                  client.accept(reply);
+                }
+              });
+        });
   }
 
   private void poll(JobRun job, long afterSerial, Consumer<Reply> client, int left) {

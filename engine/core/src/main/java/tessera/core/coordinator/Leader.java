@@ -150,6 +150,7 @@ final class Leader {
       StoreUpgrade.run(term, environment.scheduler());
       drains.inherit();
       store.setFork(term.fork());
+      store.setGate(term.gate());
       store.inheritCopies(
           term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class),
           this::recordStoreCopy,
@@ -237,7 +238,9 @@ final class Leader {
     return Optional.of(jars.inUse()).filter(_ -> rollbackCheck.halt().isEmpty());
   }
 
-  /** Nothing while it is halted, since it then knows no jobs. */
+  /**
+   * Nothing while it is halted, since it then knows no jobs; or none if another cluster has them.
+   */
   Optional<Message.SidecarJobs> sidecarJobs() {
     // Of two stored jobs that have one port, the older keeps it.
     Set<Long> ports = new HashSet<>();
@@ -247,7 +250,7 @@ final class Leader {
             .map(job -> job.metadata().spec())
             .toList();
     return Optional.of(new Message.SidecarJobs(term.version().term(), specs))
-        .filter(_ -> rollbackCheck.halt().isEmpty());
+        .filter(_ -> rollbackCheck.halt().isEmpty() || term.inherits(Term.REPLACED));
   }
 
   Optional<Message.Directive> heard(Message.Heartbeat heartbeat) {
@@ -357,8 +360,7 @@ final class Leader {
       case Request.Identify identify -> client.accept(jobRequests.identify(identify));
       case Request.Specify(String name) ->
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
-      case Request.Call call ->
-          jobRequests.withJob(call.job(), client, job -> job.call(call, client));
+      case Request.Call call -> jobRequests.call(call, client);
       case Request.GiveNotice(String worker) -> client.accept(drains.giveNotice(worker));
       case Request.AcceptRecords _ -> client.accept(new Reply.Accepted());
       case Request.Drain(String worker) -> drains.drain(worker, client);

@@ -2,9 +2,11 @@ package tessera.core.coordinator;
 
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import tessera.core.metadata.Term;
+import tessera.core.spi.RecordGate.Need;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
@@ -12,7 +14,8 @@ import tessera.protocol.Request;
  * Delays replies that a client would take as final until a write to the metadata store shows that
  * this controller still leads, as Raft's ReadIndex does. Otherwise a deposed leader could say that
  * a running job does not exist, or that a worker in use can be removed. When the term ends, every
- * client that still waits is sent to the next leader. Runs on the event loop.
+ * client that still waits is sent to the next leader. A reply that confirms a change also waits for
+ * the cluster's store. Runs on the event loop.
  */
 final class LeadershipCheck {
   private final Term term;
@@ -31,10 +34,43 @@ final class LeadershipCheck {
         // the leader.
         term.confirmLeadership(() -> answer(client, reply));
       } else if (mayBeStale(request, reply)) {
-        term.confirm(() -> answer(client, reply));
+        term.confirm(() -> answerOnceStored(request, client, reply));
       } else {
-        answer(client, reply);
+        answerOnceStored(request, client, reply);
       }
+    };
+  }
+
+  private void answerOnceStored(Request request, Consumer<Reply> client, Reply reply) {
+    needOf(request, reply)
+        .ifPresentOrElse(
+            need -> term.await(need, () -> answer(client, reply)), () -> answer(client, reply));
+  }
+
+  /**
+   * What a reply needs of the cluster's store, if it confirms a change. An operator can cancel,
+   * drain and revoke during an outage, and run jobs that have another store.
+   */
+  private Optional<Need> needOf(Request request, Reply reply) {
+    if (!(reply instanceof Reply.Accepted || reply instanceof Reply.Tables)) {
+      return Optional.empty();
+    }
+    return switch (request) {
+      case Request.Submit submit ->
+          Optional.of(
+              submit.spec().store().equals(term.gate().store())
+                  ? Need.STORED
+                  : Need.STORED_UNLESS_AWAY);
+      case Request.PromoteVersion _,
+          Request.DropTable _,
+          Request.DropKept _,
+          Request.RollBackKept _,
+          Request.Restore _,
+          Request.PollTransfer _ ->
+          Optional.of(Need.STORED);
+      case Request.Cancel _, Request.Resume _, Request.Revoke _, Request.ChangeToken _ ->
+          Optional.of(Need.STORED_UNLESS_AWAY);
+      default -> Optional.empty();
     };
   }
 

@@ -13,6 +13,8 @@ import tessera.core.metadata.Fork;
 import tessera.core.metadata.KnownDisks;
 import tessera.core.metadata.RollbackMarks;
 import tessera.core.metadata.Term;
+import tessera.core.records.RecordCheck;
+import tessera.core.records.RecordSettings;
 import tessera.core.spi.MetadataStore;
 import tessera.core.task.Ticks;
 import tessera.core.upgrade.MissingStoreCopies;
@@ -27,6 +29,7 @@ import tessera.protocol.Message.MetadataVersion;
  * <pre>
  * gathering {@link WitnessRecords} --> checking --> recording --its first write is done--> leading
  *                                         `--a worker has seen a later record--> halted
+ * any of these --the {@link RecordCheck} changes the records--> another takeover
  * </pre>
  *
  * <p>Checking ends once the {@link DiskCheck} awaits nobody, however long that takes, or an
@@ -46,6 +49,7 @@ final class Takeover {
 
   private final ControllerNode node;
   private final MetadataStore store;
+  private final RecordCheck records;
   private final long author;
   private final BiConsumer<Term, RollbackCheck> begin;
   private final WitnessRecords upgrade;
@@ -75,11 +79,20 @@ final class Takeover {
    */
   Takeover(
       ControllerNode node,
-      MetadataStore store,
+      MetadataStore metadata,
       long author,
       BiConsumer<Term, RollbackCheck> begin) {
     this.node = node;
-    this.store = store;
+    ControllerSettings settings = node.settings;
+    var recordSettings =
+        new RecordSettings(
+            settings.cluster(),
+            settings.inheritedRecords(),
+            settings.defaultStore(),
+            settings.stateDirectory(),
+            node.clock::now);
+    records = new RecordCheck(node.environment, metadata, recordSettings, node::lead);
+    store = records.metadata();
     this.author = author;
     this.begin = begin;
     node.failureDetector.heartbeats().forEach(each -> beatsBefore.put(each.worker(), each.beat()));
@@ -94,11 +107,13 @@ final class Takeover {
   }
 
   void start() {
+    records.tick();
     upgrade.start();
     check();
   }
 
   void tick() {
+    records.tick();
     List<String> witnesses = upgrade.tick();
     Wait wait = witnesses.isEmpty() ? check() : new Wait(false, witnesses);
     if (++ticks >= REPORT_TICKS && !wait.equals(awaited)) {
@@ -125,6 +140,9 @@ final class Takeover {
     }
     List<MetadataVersion> seen =
         node.failureDetector.heartbeats().stream().map(Heartbeat::seen).distinct().toList();
+    if (term.incompatibility().isEmpty() && !agreesWithStore(term)) {
+      return Wait.NONE;
+    }
     if (term.incompatibility().isPresent() || seen.stream().anyMatch(term::isBehind)) {
       checking = null;
       lead(term);
@@ -133,7 +151,7 @@ final class Takeover {
     int count = node.controllers.addresses.size();
     DiskCheck disks = DiskCheck.of(term, node.quorumParticipant, count, heardSinceElection());
     List<String> unheard = disks.workers().stream().filter(name -> !isGivenUp(name)).toList();
-    Wait wait = new Wait(disks.needsOperator() && !accepted, unheard);
+    Wait wait = new Wait((disks.needsOperator() || records.isOldCopy()) && !accepted, unheard);
     // The first write must name a majority of the disks, or the next leader would be in doubt.
     int voting = node.quorumParticipant.disks().size();
     if (wait.equals(Wait.NONE) && (voting == 0 || voting > count / 2)) {
@@ -146,6 +164,27 @@ final class Takeover {
       record(term, known, seen.stream().mapToLong(MetadataVersion::term).max().orElse(0));
     }
     return wait;
+  }
+
+  private boolean agreesWithStore(Term term) {
+    if (store.gate().store().isEmpty() && records.problem().isEmpty()) {
+      return true;
+    }
+    int count = node.controllers.addresses.size();
+    int voting = node.quorumParticipant.disks().size();
+    if (voting > 0 && voting <= count / 2) {
+      return false;
+    } else if (Fork.mayBeCopy(term, forkSigns())) {
+      return records.mayProceed(RecordCheck.Disks.COPIED);
+    }
+    boolean intact = DiskCheck.of(term, node.quorumParticipant, count, List.of()).intact();
+    return records.mayProceed(
+        intact ? RecordCheck.Disks.INTACT : RecordCheck.Disks.MAY_LACK_WRITES);
+  }
+
+  private Fork.Signs forkSigns() {
+    QuorumParticipant member = node.quorumParticipant;
+    return new Fork.Signs(member.disks(), member.outsideServers(), member.wasCopiedBeforeUpgrade());
   }
 
   private boolean isGivenUp(String worker) {
@@ -167,14 +206,14 @@ final class Takeover {
           .put(KnownDisks.KEY, KnownDisks.class, known)
           .then(() -> recorder = new DiskRecorder(term, known));
     }
-    QuorumParticipant member = node.quorumParticipant;
-    term.joinFork(
-        new Fork.Signs(voting, member.outsideServers(), member.wasCopiedBeforeUpgrade()), first);
+    term.joinFork(forkSigns(), first);
     term.write(
         first,
         () -> {
           MissingStoreCopies.add(
               term, node.environment.scheduler(), node.settings.defaultStore().get());
+          InheritedJobs.turnToStore(term, node.environment.scheduler());
+          records.begin();
           lead(term);
         });
   }
@@ -211,7 +250,11 @@ final class Takeover {
   /** What holds this controller up, in words that follow its name; or empty. */
   String problem() {
     String workers = String.join(", ", awaited.workers);
-    if (awaited.operator) {
+    if (!records.problem().isEmpty()) {
+      return records.problem();
+    } else if (awaited.operator && records.isOldCopy()) {
+      return "waits for an operator, since the controllers' state is a copy, and the store has later records. To go on from those, start a new cluster with --from-store. To run this copy as it is, beside its original, run \"tessera accept-records\"";
+    } else if (awaited.operator) {
       return "waits for an operator, since most of the controllers' state directories are empty or were copied, and the records that are left may lack confirmed writes. If you still have that state, put it back. Otherwise start every worker that still has its disk%s, and then run \"tessera accept-records\""
           .formatted(workers.isEmpty() ? "" : " (not heard yet: " + workers + ")");
     }
@@ -239,5 +282,6 @@ final class Takeover {
   /** The term is over. */
   void close() {
     closed = true;
+    records.close();
   }
 }

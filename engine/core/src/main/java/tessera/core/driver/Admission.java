@@ -335,7 +335,12 @@ public record Admission(Environment environment) {
           throw new BadInputException("--store lies within --output; choose another place for it");
         }
       }
-      store.make(files, job.published().isPresent() || job.keeping().isPresent());
+      try {
+        store.make(files, job.published().isPresent() || job.keeping().isPresent());
+      } catch (FileSystemException e) {
+        // A full store is waited for as one that is away, since running jobs will free some of it.
+        throw isWrongLocation(e) ? e : new IOException(e.getMessage(), e);
+      }
     }
   }
 

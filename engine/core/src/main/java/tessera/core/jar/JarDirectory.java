@@ -86,6 +86,11 @@ public record JarDirectory(FileStore files, String stateDirectory) {
     files.move(Map.of(location() + "/" + temporaryName, locationOf(digest, stamp)));
   }
 
+  /** Writes an intact copy from a store. */
+  public void restore(String digest, byte[] jar) throws IOException {
+    write(digest, 0, jar, "restoring");
+  }
+
   /** Copies a job's jar durably into its directory under {@code --checkpoints}, if it has both. */
   public void copyToCheckpoints(JobSpec spec, long stamp) throws IOException {
     Optional<DatasetDirectory> shared = DatasetDirectory.shared(files, spec);

@@ -1,5 +1,6 @@
 package tessera.core.metadata;
 
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import tessera.protocol.Message.MetadataVersion;
@@ -16,6 +17,10 @@ public record Ancestry(Function<String, Optional<byte[]>> entries) {
 
   /** The entry behind {@link #lacks}. */
   static final String LACKS = "lacks";
+
+  public static Ancestry of(Map<String, byte[]> entries) {
+    return new Ancestry(key -> Optional.ofNullable(entries.get(key)));
+  }
 
   /** A version that workers have seen and this copy has not, if its last leader halted for that. */
   public Optional<MetadataVersion> lacks() {

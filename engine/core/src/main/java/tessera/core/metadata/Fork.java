@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import org.slf4j.LoggerFactory;
 import tessera.api.Partitioner;
+import tessera.protocol.Wire;
 
 /**
  * Names a cluster that began on copies of its controllers' disks. Nothing shows whether the
@@ -16,7 +17,7 @@ import tessera.api.Partitioner;
  */
 public record Fork(int id, List<Long> claims) {
   static final Fork NONE = new Fork(0, List.of());
-  static final String SERVERS = "outside-servers";
+  public static final String SERVERS = "outside-servers";
   private static final String KEY = "fork";
 
   /**
@@ -49,7 +50,14 @@ public record Fork(int id, List<Long> claims) {
     return fork;
   }
 
-  private static boolean mayBeCopy(Term term, Signs signs) {
+  /** That of the fork that these entries belong to. */
+  public static int idIn(Map<String, byte[]> entries) {
+    byte[] fork = entries.get(KEY);
+    return fork == null ? NONE.id : Wire.decode(Fork.class, fork).id;
+  }
+
+  /** Whether the term is to begin a fork. */
+  public static boolean mayBeCopy(Term term, Signs signs) {
     if (!signs.outsideServers.isEmpty()) {
       // Earlier releases left no trace of where their ensemble was.
       return term.inherited(SERVERS, Servers.class)

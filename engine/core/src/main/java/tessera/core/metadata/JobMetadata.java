@@ -1,5 +1,6 @@
 package tessera.core.metadata;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public final class JobMetadata {
   private static final Logger LOG = LoggerFactory.getLogger(JobMetadata.class);
 
   private static final String SUBMITTED = "job-";
+  private static final String ENDING = "ending-";
 
   /** Has no content: see {@link #hadAllCopies}. */
   private static final String ALL_COPIES = "all-copies-";
@@ -224,7 +226,7 @@ public final class JobMetadata {
     inputs = new MetadataEntry<>(term, "inputs-" + id, Inputs.class);
     checkpoint = new MetadataEntry<>(term, "checkpoint-" + id, Manifest.class);
     publication = new MetadataEntry<>(term, "publication-" + id, Publication.class);
-    ending = new MetadataEntry<>(term, "ending-" + id, Ending.class);
+    ending = new MetadataEntry<>(term, ENDING + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
     keptPartitions = new MetadataEntry<>(term, "kept-partitions-" + id, Partitions.class);
     used = new MetadataEntry<>(term, "kept-pieces-" + id, Pins.class);
@@ -260,6 +262,26 @@ public final class JobMetadata {
         .filter(job -> !job.output.isEmpty())
         .map(Submitted::staging)
         .toList();
+  }
+
+  /** The jobs among the entries that may run again. */
+  public static List<JobSpec> unfinishedIn(Map<String, byte[]> entries) {
+    List<JobSpec> jobs = new ArrayList<>();
+    entries.forEach(
+        (key, value) -> {
+          if (key.startsWith(SUBMITTED)) {
+            byte[] ending = entries.get(ENDING + key.substring(SUBMITTED.length()));
+            if (ending == null || Wire.decode(Ending.class, ending).state == JobState.FAILED) {
+              jobs.add(Wire.decode(Submitted.class, value).spec);
+            }
+          }
+        });
+    return jobs;
+  }
+
+  /** Whether a change to this entry can change {@link #unfinishedIn}. */
+  public static boolean beginsOrEndsJob(String key) {
+    return key.startsWith(SUBMITTED) || key.startsWith(ENDING);
   }
 
   /** An encoded entry, with the function applied to the job if it is the entry that holds one. */
@@ -412,6 +434,6 @@ public final class JobMetadata {
     writes.clear(changes);
     listing.erase(changes);
     events.erase(changes);
-    changes.delete(SUBMITTED + id).delete("ending-" + id);
+    changes.delete(SUBMITTED + id).delete(ENDING + id);
   }
 }

@@ -10,6 +10,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import tessera.core.spi.MetadataStore;
+import tessera.core.spi.RecordGate;
+import tessera.core.spi.RecordGate.Need;
 import tessera.protocol.Message;
 import tessera.protocol.Wire;
 
@@ -28,6 +30,9 @@ public final class Term {
 
   private static final int COUNTER_BITS = 38;
   public static final String HEAD = "head";
+
+  /** Says why the cluster has halted for good: another has been started from its records. */
+  public static final String REPLACED = "replaced";
 
   /** Is in the store until that first holds anything but {@link #OWN_KEYS}. */
   private static final String BLANK = "blank";
@@ -92,9 +97,7 @@ public final class Term {
     converted = inherited.format == FORMAT && !entries.containsKey(UNCONVERTED);
     issued = inherited.revision;
     written = issued;
-    boolean blank =
-        Set.of(Ancestry.LACKS).containsAll(initial.keySet()) || initial.containsKey(BLANK);
-    blankUntil = blank ? Long.MAX_VALUE : -1;
+    blankUntil = isBlank(initial) ? Long.MAX_VALUE : -1;
     Lineage earlier =
         incompatibility().isEmpty()
             ? inherited(Lineage.KEY, Lineage.class).orElse(Lineage.NONE)
@@ -105,8 +108,29 @@ public final class Term {
     lineage = earlier.with(new Lineage.Ancestor(number, author, issued));
   }
 
+  /** Whether a store with these entries has never held a job, a table or the like. */
+  public static boolean isBlank(Map<String, byte[]> entries) {
+    return entries.containsKey(BLANK) || Set.of(Ancestry.LACKS).containsAll(entries.keySet());
+  }
+
   private void checkFence(Runnable done) {
-    metadata.write(Map.of(), Set.of(), done);
+    metadata.write(Map.of(), Set.of(), () -> metadata.gate().await(Need.CURRENT, done));
+  }
+
+  public RecordGate gate() {
+    return metadata.gate();
+  }
+
+  /** See {@link RecordGate#await}. The action never runs once the term is over. */
+  public void await(Need need, Runnable action) {
+    gate()
+        .await(
+            need,
+            () -> {
+              if (!over) {
+                action.run();
+              }
+            });
   }
 
   /** The term in which a stamp was made. */
@@ -131,10 +155,10 @@ public final class Term {
     return format == FORMAT || EARLIER_FORMATS.contains(format);
   }
 
-  /** Why this release cannot use the metadata store, if it cannot. */
+  /** Why this release, or this cluster, cannot use the metadata store, if it cannot. */
   public Optional<String> incompatibility() {
     return canRead(inherited.format)
-        ? Optional.empty()
+        ? inherited(REPLACED, String.class)
         : Optional.of(
             "the saved jobs and checkpoints are "
                 + whyNotReading(inherited.format)

@@ -28,6 +28,11 @@ public record Writes(
     this(table, kept, pieces, false, Optional.empty());
   }
 
+  /** Whether it leaves a table, or pieces of a kept input. */
+  public boolean savesInCluster() {
+    return table.isPresent() || !pieces.isEmpty();
+  }
+
   public Writes withPieces(String input, List<String> names) {
     return new Writes(table, input, names, yields, restartOf);
   }

@@ -27,6 +27,11 @@ public interface MetadataStore {
   /** Where the writes that are done by now lie. Empty unless that is on the controllers' disks. */
   Optional<Copies> copies();
 
+  /** What follows the writes on their way into the cluster's {@code --store}. */
+  default RecordGate gate() {
+    return RecordGate.OPEN;
+  }
+
   /**
    * How widely the store is replicated.
    *

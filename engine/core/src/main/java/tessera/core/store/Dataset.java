@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.spi.RecordGate;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.SavedFileName;
@@ -115,6 +116,10 @@ public final class Dataset {
 
   public long id() {
     return id;
+  }
+
+  RecordGate gate() {
+    return store.gate;
   }
 
   /** The fork in the names of its new files in shared storage. */

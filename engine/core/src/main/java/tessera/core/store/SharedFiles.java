@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tessera.core.spi.RecordGate.Need;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
 import tessera.core.task.Scope;
@@ -145,9 +146,8 @@ public final class SharedFiles {
     }
     sweeping = true;
     ticksSinceSweep = 0;
-    inspect(
-        new Inspection.Sweep(dataset.retentionOn(SavedFile.SHARED), dataset.fork()),
-        () -> sweeping = false);
+    var sweep = new Inspection.Sweep(dataset.retentionOn(SavedFile.SHARED), dataset.fork());
+    dataset.gate().await(Need.STORED, () -> inspect(sweep, () -> sweeping = false));
   }
 
   /** A pass takes the files that there were when it began, so that new ones cannot prolong it. */

@@ -22,6 +22,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
+import tessera.core.spi.RecordGate;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Locations;
@@ -58,6 +59,7 @@ public final class Store {
   final Membership membership = new Membership();
 
   StoreCopy.Records copyRecords = (_, _, _) -> {};
+  RecordGate gate = RecordGate.OPEN;
   Optional<StoreDirectories> directories = Optional.empty();
   Consumer<Member> askForHeartbeat = _ -> {};
 
@@ -113,6 +115,11 @@ public final class Store {
   /** Sets the only fork whose files in shared storage this leader writes, builds on and deletes. */
   public void setFork(int id) {
     fork = id;
+  }
+
+  /** Sets what confirmations and deletions in shared storage wait for. */
+  public void setGate(RecordGate next) {
+    gate = next;
   }
 
   public int fork() {

@@ -11,6 +11,8 @@ import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import tessera.core.spi.RecordGate;
+import tessera.core.spi.RecordGate.Need;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.Manifest.Segment;
@@ -47,6 +49,9 @@ public final class StoreCopy {
 
   /** By then a silent worker has been declared dead, so the delay is the store's. */
   private static final int SILENCE_TICKS = 5 * Ticks.PER_SECOND;
+
+  /** Each keeps its files. */
+  private static final int MOST_UNSTORED_RECORDS = 3;
 
   /**
    * What the metadata store holds.
@@ -87,11 +92,14 @@ public final class StoreCopy {
   private final Dataset dataset;
   private final String key;
 
-  /** The record that is durable, and then those that are being written. */
+  /** The record that has passed the {@link RecordGate}, and then those on their way. */
   private final Deque<Recorded> records = new ArrayDeque<>();
 
   /** Where the latest record has each segment, by its place on the workers. */
   private final Map<Segment, Segment> copied = new HashMap<>();
+
+  /** How many of them the controllers have yet to write. The rest wait for the cluster's store. */
+  private int unwritten;
 
   private final StoreUpkeep upkeep;
   private Optional<Manifest> lastAligned = Optional.empty();
@@ -249,7 +257,7 @@ public final class StoreCopy {
     if (last.complete && !isComplete(last.copy)) {
       record(last.copy, last.atNanos);
     }
-    return records.stream().noneMatch(Recorded::complete);
+    return records.stream().skip(records.size() - unwritten - 1L).noneMatch(Recorded::complete);
   }
 
   private boolean isComplete(Optional<Manifest> copy) {
@@ -274,10 +282,18 @@ public final class StoreCopy {
   public String problem() {
     if (probe.isPresent()) {
       return probe.get().problem();
+    } else if ((awaitsRecords() || records.size() - unwritten > 1)
+        && !store.gate.problem().isEmpty()) {
+      return store.gate.problem();
     }
     return upkeep.isUnreachable()
         ? "the workers cannot use " + directory() + "; the leader's log says why"
         : pass.map(each -> each.transfer.problem()).orElse("");
+  }
+
+  /** Whether the cluster's store is so far behind the records that no further copy is begun. */
+  private boolean awaitsRecords() {
+    return !store.gate.hasInherited() || records.size() - unwritten > MOST_UNSTORED_RECORDS;
   }
 
   /** For whatever is waiting for it. */
@@ -425,7 +441,7 @@ public final class StoreCopy {
     boolean due =
         pass.map(each -> !each.source.files().equals(next.files()) && isStuck(each, next))
             .orElseGet(() -> !isCopied(next) || needlesslyHasUnreliableFiles(next));
-    if (!due || !upkeep.hasDirectory() || !isWhole(next)) {
+    if (!due || awaitsRecords() || !upkeep.hasDirectory() || !isWhole(next)) {
       return;
     }
     Optional<Dataset.Owner> owner = dataset.ownerForRepair();
@@ -515,14 +531,20 @@ public final class StoreCopy {
     Recorded next =
         new Recorded(dataset.id(), directory(), copy, atNanos, volumes, isComplete(copy));
     records.add(next);
+    unwritten++;
     store.copyRecords.write(
         key,
         Optional.of(next),
         () -> {
-          records.remove();
-          upkeep.listSoon();
-          dataset.copiesChanged();
+          unwritten--;
+          store.gate.await(Need.STORED, this::recorded);
         });
+  }
+
+  private void recorded() {
+    records.remove();
+    upkeep.listSoon();
+    dataset.copiesChanged();
   }
 
   /** What makes the directory, deletes what is not needed, and looks for what is. */
@@ -533,7 +555,9 @@ public final class StoreCopy {
                 dataset.neededFrom(SavedFile.SHARED).stream())
             .distinct()
             .toList();
-    long deletableBefore = pass.map(Pass::firstStamp).orElseGet(store::nextStamp);
+    // The store's records may still name the files of an earlier leader's copy.
+    long deletableBefore =
+        store.gate.hasInherited() ? pass.map(Pass::firstStamp).orElseGet(store::nextStamp) : 0;
     return new Inspection.Upkeep(
         new Message.Retention(dataset.id(), deletableBefore, keep),
         store.fork(),
@@ -571,6 +595,10 @@ public final class StoreCopy {
       return;
     }
     removing = true;
+    store.gate.await(Need.REMOVABLE, this::removeDirectory);
+  }
+
+  private void removeDirectory() {
     // Nothing else removes the directory of a job whose restore was never recorded.
     String parent = StoreLayout.parentOf(directory());
     store.removeShared(

@@ -57,11 +57,18 @@ public final class ClusterDirectory {
   private final List<ControllerPorts> ports;
   private final String zooKeeper;
   private final String store;
+  private final String records;
   private @Nullable Credentials credentials;
 
   private ClusterDirectory(
-      Path path, String id, List<ControllerPorts> ports, String zooKeeper, String store) {
+      Path path,
+      String id,
+      List<ControllerPorts> ports,
+      String zooKeeper,
+      String store,
+      String records) {
     this.store = store;
+    this.records = records;
     this.path = path;
     this.id = id;
     this.ports = ports;
@@ -194,7 +201,8 @@ public final class ClusterDirectory {
     } else {
       grown.addAll(ControllerPorts.derive(added, ports));
     }
-    ClusterDirectory cluster = new ClusterDirectory(path, id, List.copyOf(grown), zooKeeper, store);
+    ClusterDirectory cluster =
+        new ClusterDirectory(path, id, List.copyOf(grown), zooKeeper, store, records);
     cluster.writeSettings(path);
     return cluster;
   }
@@ -222,7 +230,12 @@ public final class ClusterDirectory {
     return store;
   }
 
-  /** That setting as the file has it now. Empty if the file cannot be read. */
+  /** The name in that store of the records that this cluster was started from, or empty. */
+  public String inheritedRecords() {
+    return records;
+  }
+
+  /** The store as the file has it now. Empty if the file cannot be read. */
   public Optional<String> rereadStore() {
     try {
       return Optional.of(open(path).store);
@@ -233,7 +246,13 @@ public final class ClusterDirectory {
 
   /** Writes that setting. Jobs that were submitted before keep theirs. */
   public ClusterDirectory withStore(String location) throws IOException {
-    ClusterDirectory cluster = new ClusterDirectory(path, id, ports, zooKeeper, location);
+    return withStore(location, records);
+  }
+
+  /** The same, for a new cluster that is to start from the records that have this name there. */
+  public ClusterDirectory withStore(String location, String inherited) throws IOException {
+    ClusterDirectory cluster =
+        new ClusterDirectory(path, id, ports, zooKeeper, location, inherited);
     cluster.writeSettings(path);
     return cluster;
   }
@@ -489,6 +508,7 @@ public final class ClusterDirectory {
     if (!store.isEmpty() && !store.startsWith("/") && !store.contains("://")) {
       throw new BadInputException("store must be an absolute path or a URI, not " + store);
     }
+    String records = settings.containsKey("records") ? take(settings, "records") : "";
     List<ControllerPorts> ports = new ArrayList<>();
     while (settings.containsKey("controller." + ports.size())) {
       ports.add(ControllerPorts.parse(take(settings, "controller." + ports.size())));
@@ -498,7 +518,7 @@ public final class ClusterDirectory {
           "unknown settings " + new TreeSet<>(settings.stringPropertyNames()));
     }
     checkCount(ports.size(), zooKeeper);
-    return new ClusterDirectory(directory, id, List.copyOf(ports), zooKeeper, store);
+    return new ClusterDirectory(directory, id, List.copyOf(ports), zooKeeper, store, records);
   }
 
   private static String take(Properties settings, String name) {
@@ -547,7 +567,8 @@ public final class ClusterDirectory {
     }
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     DurableFiles.createDirectoryForOwner(directory);
-    return new ClusterDirectory(directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper, "");
+    return new ClusterDirectory(
+        directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper, "", "");
   }
 
   private ClusterDirectory withAuthority(Duration validity) throws IOException {
@@ -570,6 +591,9 @@ public final class ClusterDirectory {
     text.append("\nzookeeper=").append(zooKeeper);
     if (!store.isEmpty()) {
       text.append("\nstore=").append(store.replace("\\", "\\\\"));
+    }
+    if (!records.isEmpty()) {
+      text.append("\nrecords=").append(records);
     }
     text.append("\n# For workers and clients; then replication, election and recovery.\n");
     for (int i = 0; i < ports.size(); i++) {

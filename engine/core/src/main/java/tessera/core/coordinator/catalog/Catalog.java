@@ -356,7 +356,8 @@ public final class Catalog {
   private void answerOnceRecorded(
       Names next, TableVersion version, long number, Consumer<Reply> client) {
     Reply reply = new Reply.Tables(List.of(version.describe().withVersion(number)));
-    term.write(rename(next, new Term.Changes()), () -> client.accept(reply));
+    term.write(
+        rename(next, new Term.Changes().then(term.gate()::expose)), () -> client.accept(reply));
   }
 
   private Term.Changes rename(Names next, Term.Changes changes) {

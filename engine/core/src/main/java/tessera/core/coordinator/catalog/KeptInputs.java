@@ -312,7 +312,10 @@ public final class KeptInputs {
       live.put(piece.name(), older);
     }
     term.write(
-        set(name, new Entry(live, entry.older, entry.origins), new Term.Changes()),
+        set(
+            name,
+            new Entry(live, entry.older, entry.origins),
+            new Term.Changes().then(term.gate()::expose)),
         () -> client.accept(new Reply.Accepted()));
   }
 

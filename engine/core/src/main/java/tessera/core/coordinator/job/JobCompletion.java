@@ -21,6 +21,7 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.RecordGate.Need;
 import tessera.core.store.Dataset;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.StoreLayout;
@@ -118,6 +119,9 @@ final class JobCompletion {
     lease.ifPresent(Lease::close);
     publishing = true;
     Term.Changes changes = new Term.Changes();
+    if (!written.isEmpty()) {
+      changes.then(metadata.term.gate()::expose);
+    }
     for (Catalog.Staged staged : written) {
       switch (staged) {
         case Catalog.StagedVersion table -> announce(catalog.publish(table, metadata, changes));
@@ -133,7 +137,10 @@ final class JobCompletion {
     metadata.publication.set(publication.get(), changes);
     recordingTable = !written.isEmpty();
     changes.then(() -> recordingTable = false);
-    changes.then(() -> scope.start("publish", () -> publish(publication.get())));
+    Runnable commit = () -> scope.start("publish", () -> publish(publication.get()));
+    // A cluster that starts from the store must not run a job again whose files have been moved.
+    Need need = written.isEmpty() ? Need.STORED_UNLESS_AWAY : Need.STORED;
+    changes.then(() -> metadata.term.await(need, commit));
     metadata.term.write(metadata.events.flush(changes));
   }
 

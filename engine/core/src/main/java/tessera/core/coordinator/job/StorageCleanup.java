@@ -9,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.spi.Environment;
+import tessera.core.spi.RecordGate.Need;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Store;
 import tessera.core.store.StoreLayout;
@@ -125,7 +126,21 @@ public final class StorageCleanup {
   private void remove(String key, Listed listed, Runnable tried) {
     // A copy that was on its way to a store may arrive after the first removal.
     int usual = listed.directories.stream().anyMatch(StoreLayout::isJobDirectory) ? 2 : 1;
-    remove(key, listed, key.startsWith(CLAIM_KEY) ? CLAIM_REMOVALS : usual, tried);
+    int times = key.startsWith(CLAIM_KEY) ? CLAIM_REMOVALS : usual;
+    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+    term.await(
+        Need.REMOVABLE,
+        () -> {
+          begun.complete(true);
+          remove(key, listed, times, tried);
+        });
+    term.await(
+        Need.STORED_UNLESS_AWAY,
+        () -> {
+          if (!begun.isDone()) {
+            tried.run();
+          }
+        });
   }
 
   private void remove(String key, Listed listed, int times, Runnable tried) {

@@ -1,0 +1,199 @@
+package tessera.core.records;
+
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+import tessera.core.metadata.Term;
+import tessera.core.records.RecordLog.Survey;
+import tessera.core.spi.Environment;
+import tessera.core.spi.MetadataStore;
+import tessera.protocol.Wire;
+
+/**
+ * Compares an elected controller's records with those in the cluster's store, before it leads and
+ * whenever the store changes under it. Runs on the event loop.
+ *
+ * <ul>
+ *   <li>If the store's belong to another cluster, this one has been replaced, and halts for good.
+ *   <li>If the store's are later, or the controllers have lost the disks that would tell, a {@link
+ *       RecordImport} follows. A copy of a cluster leaves its original's alone.
+ * </ul>
+ *
+ * <p>An ordinary election does not wait for this, since nothing passes the log's gate before it.
+ */
+public final class RecordCheck {
+  private final Environment environment;
+  private final MetadataStore metadata;
+  private final RecordSettings settings;
+  private final Consumer<MetadataStore> takeOverAgain;
+  private final RecordLog log;
+
+  /** Empty until the takeover has looked at the controllers' disks. */
+  private Optional<Disks> disks = Optional.empty();
+
+  private Optional<RecordImport> importing = Optional.empty();
+  private boolean decided;
+  private boolean closed;
+
+  /** What the disks of the controllers that vote say about their records. */
+  public enum Disks {
+    INTACT,
+    MAY_LACK_WRITES,
+    COPIED
+  }
+
+  /** {@code takeOverAgain} ends the takeover, and any leader, and begins another in their term. */
+  public RecordCheck(
+      Environment environment,
+      MetadataStore metadata,
+      RecordSettings settings,
+      Consumer<MetadataStore> takeOverAgain) {
+    this.environment = environment;
+    this.metadata = metadata;
+    this.settings = settings;
+    this.takeOverAgain = takeOverAgain;
+    log = new RecordLog(environment, metadata, settings, this::review);
+  }
+
+  /** What the term is to write to. */
+  public MetadataStore metadata() {
+    return isReplaced() ? metadata : log;
+  }
+
+  private boolean isReplaced() {
+    return metadata.initial().containsKey(Term.REPLACED);
+  }
+
+  public void tick() {
+    if (!isReplaced()) {
+      log.tick();
+    }
+  }
+
+  /** Whether the takeover may go on with the records that it has. */
+  public boolean mayProceed(Disks found) {
+    if (isReplaced()) {
+      return true;
+    }
+    disks = Optional.of(found);
+    log.survey().ifPresent(this::review);
+    boolean doubted = found != Disks.INTACT || Term.isBlank(log.entries());
+    return !decided && problem().isEmpty() && !(doubted && log.awaitsSurvey());
+  }
+
+  /**
+   * Whether these records are a copy, and older than the store's. Only an operator knows whether
+   * they are an old backup, or are meant to run beside their original.
+   */
+  public boolean isOldCopy() {
+    return disks.equals(Optional.of(Disks.COPIED))
+        && log.survey()
+            .flatMap(Survey::head)
+            .filter(head -> head.isBeyond(log.entries()))
+            .isPresent();
+  }
+
+  /** The term has made its first write. */
+  public void begin() {
+    disks = Optional.of(Disks.INTACT);
+    log.begin();
+  }
+
+  /** What the takeover waits for without end, in words that follow the controller's name. */
+  public String problem() {
+    boolean blank = Term.isBlank(log.entries());
+    if (isReplaced()) {
+      return "";
+    } else if (importing.isPresent() || isMarked() || (blank && !settings.inherited().isEmpty())) {
+      String why =
+          importing
+              .map(RecordImport::failure)
+              .orElse(log.survey().isPresent() ? "it finds none there" : log.problem());
+      return "is reading the cluster's records from "
+          + settings.store().get()
+          + (why.isEmpty() ? "" : ": " + why);
+    } else if (blank && log.survey().filter(Survey::hasForks).isPresent()) {
+      return "has no records, and the store has those of this cluster and of copies of it. Start a new cluster from one of them, with --from-store";
+    }
+    return "";
+  }
+
+  private boolean isMarked() {
+    return metadata.initial().containsKey(RecordImport.IMPORTING);
+  }
+
+  private void review(Survey survey) {
+    if (decided || survey.owner().isEmpty()) {
+      return;
+    }
+    if (!survey.owner().get().cluster().equals(settings.cluster())) {
+      decided = true;
+      log.close();
+      String why =
+          "another cluster was started from the records in %s, and has taken over this one's jobs, tables and graphs. Use that cluster, and stop this one"
+              .formatted(survey.records().store());
+      LoggerFactory.getLogger(RecordCheck.class).error(why);
+      Map<String, byte[]> note = Map.of(Term.REPLACED, Wire.encode(String.class, why));
+      metadata.write(note, Set.of(), () -> {});
+      environment.scheduler().post(() -> takeOverWith(log.entries(), note));
+    } else if (isMarked() && survey.head().isPresent()) {
+      decided = true;
+      importing =
+          Optional.of(
+              new RecordImport(
+                  environment,
+                  metadata,
+                  survey.records(),
+                  settings.cluster(),
+                  entries -> takeOverWith(entries, Map.of())));
+    } else if (needsImport(survey)) {
+      decided = true;
+      log.close();
+      // A deposed leader, to which its successor's records look later, gets no further.
+      Map<String, byte[]> mark = RecordImport.mark(false);
+      metadata.write(mark, Set.of(), () -> takeOverWith(log.entries(), mark));
+    }
+  }
+
+  private boolean needsImport(Survey survey) {
+    return survey.head().isPresent()
+        && !survey.hasForks()
+        && disks.filter(found -> found != Disks.COPIED).isPresent()
+        && (disks.get() == Disks.MAY_LACK_WRITES || survey.head().get().isBeyond(log.entries()));
+  }
+
+  private void takeOverWith(Map<String, byte[]> entries, Map<String, byte[]> more) {
+    if (!closed) {
+      Map<String, byte[]> all = new TreeMap<>(entries);
+      all.putAll(more);
+      takeOverAgain.accept(new Reread(metadata, all));
+    }
+  }
+
+  public void close() {
+    closed = true;
+    log.close();
+    importing.ifPresent(RecordImport::close);
+  }
+
+  /** The same term, as if it had begun now. */
+  private record Reread(MetadataStore store, Map<String, byte[]> initial) implements MetadataStore {
+    @Override
+    public long term() {
+      return store.term();
+    }
+
+    @Override
+    public void write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {
+      store.write(puts, deletes, done);
+    }
+
+    @Override
+    public Optional<Copies> copies() {
+      return store.copies();
+    }
+  }
+}

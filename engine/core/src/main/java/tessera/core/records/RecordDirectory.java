@@ -1,0 +1,266 @@
+package tessera.core.records;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import tessera.core.metadata.Ancestry;
+import tessera.core.metadata.Term;
+import tessera.core.spi.FileStore;
+import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Wire;
+import tessera.protocol.encoding.Bytes;
+import tessera.protocol.encoding.VersionedFile;
+
+/**
+ * One cluster's records in a store. Methods block. Numbers have a fixed width, so names sort by
+ * age, and no name is written twice.
+ *
+ * <pre>
+ * records/NAME/owners/GENERATION-CLUSTER                  empty; the last is the {@link Owner}
+ * records/NAME/GENERATION-TERM-AUTHOR/LOG/INDEX-REVISION  a snapshot at index 0, and then changes
+ * records/NAME/GENERATION-TERM-AUTHOR/jars/DIGEST
+ * </pre>
+ *
+ * <p>The fence needs only listings that show every finished write. A leader writes, and then looks
+ * for the owner. Whoever takes the records over becomes their owner, and then reads. So either the
+ * write is read, or its leader learns that it must not confirm it.
+ */
+public record RecordDirectory(FileStore files, String store, String name) {
+  private static final String ROOT = "/records";
+  private static final String SIGNATURE = "tessera records\n";
+  private static final String NUMBER = "[0-9a-f]{16}";
+
+  /** A leader deletes a log once it has begun the next, perhaps while it is being read. */
+  private static final int READ_ATTEMPTS = 3;
+
+  /** The cluster that may add to the records. The generation rises whenever they are taken over. */
+  public record Owner(long generation, String cluster) {}
+
+  /** The version that the latest file is named after. */
+  record Head(long generation, MetadataVersion version) {
+    /** Whether these records lack it. An import has dealt with all of earlier generations. */
+    boolean isBeyond(Map<String, byte[]> entries) {
+      long known = Place.in(entries).map(place -> place.owner().generation()).orElse(0L);
+      return generation >= known && !Ancestry.of(entries).includes(version);
+    }
+  }
+
+  /** What one file holds. */
+  record Part(Map<String, byte[]> puts, List<String> deletes) {}
+
+  /** Those of all the clusters that share a store. */
+  static List<RecordDirectory> allIn(FileStore files, String store) throws IOException {
+    return files.list(store + ROOT).stream()
+        .filter(FileStore.Entry::directory)
+        .map(each -> new RecordDirectory(files, store, each.name()))
+        .toList();
+  }
+
+  public String location() {
+    return store + ROOT + "/" + name;
+  }
+
+  Optional<Owner> owner() throws IOException {
+    return list(location() + "/owners", NUMBER + "-\\w+").reversed().stream()
+        .findFirst()
+        .map(file -> new Owner(number(file, 0), file.name().split("-", 2)[1]));
+  }
+
+  /** Fences every earlier owner out. Of two that do this at once, one is fenced out too. */
+  Owner takeOver(String cluster) throws IOException {
+    return setOwner(new Owner(owner().map(Owner::generation).orElse(0L) + 1, cluster));
+  }
+
+  Owner setOwner(Owner owner) throws IOException {
+    files.makeDirectory(location() + "/owners");
+    files.tryMakePrivate(location());
+    files.write(location() + "/owners/" + hex(owner.generation) + "-" + owner.cluster, new byte[0]);
+    return owner;
+  }
+
+  /** Where one leader writes. */
+  String directoryOf(Owner owner, MetadataVersion version) {
+    return "%s/%s-%s-%s"
+        .formatted(location(), hex(owner.generation), hex(version.term()), hex(version.author()));
+  }
+
+  static String logIn(String directory, long number) {
+    return directory + "/" + hex(number);
+  }
+
+  static String jarIn(String directory, String digest) {
+    return directory + "/jars/" + digest;
+  }
+
+  Optional<Head> head() throws IOException {
+    for (FileStore.Entry term : terms().reversed()) {
+      for (FileStore.Entry log : list(term.location(), NUMBER).reversed()) {
+        List<FileStore.Entry> parts = partsOf(log);
+        if (!parts.isEmpty()) {
+          long revision = number(parts.getLast(), 1);
+          var version = new MetadataVersion(number(term, 1), revision, number(term, 2));
+          return Optional.of(new Head(number(term, 0), version));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Returns the file's size. Its length comes first, to tell an unfinished file from damage. */
+  int write(String log, long index, long revision, Part part) throws IOException {
+    byte[] body = new VersionedFile(Term.FORMAT, Wire.encode(Part.class, part)).encode(SIGNATURE);
+    ByteBuffer file = ByteBuffer.allocate(Long.BYTES + body.length);
+    file.putInt(body.length).putInt(~body.length).put(body);
+    writeFile(log + "/" + hex(index) + "-" + hex(revision), file.array());
+    return file.capacity();
+  }
+
+  void writeFile(String location, byte[] content) throws IOException {
+    try (FileStore.Writer writer = files.createIrreplaceable(location)) {
+      writer.write(content);
+      writer.commit();
+    }
+  }
+
+  /** The latest records, unless no snapshot was ever finished. Throws if they are damaged. */
+  public Optional<Map<String, byte[]>> read() throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        List<FileStore.Entry> logs = logs();
+        Optional<Map<String, byte[]>> found = readLatest(logs);
+        if (logs().containsAll(logs) || logs().isEmpty()) {
+          return found;
+        }
+        throw new NoSuchFileException(location(), null, "the records keep changing");
+      } catch (NoSuchFileException e) {
+        if (attempt == READ_ATTEMPTS) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private List<FileStore.Entry> logs() throws IOException {
+    List<FileStore.Entry> logs = new ArrayList<>();
+    for (FileStore.Entry term : terms()) {
+      // A directory's size and version change with what is in it.
+      list(term.location(), NUMBER)
+          .forEach(log -> logs.add(new FileStore.Entry(log.location(), true, 0, "")));
+    }
+    return logs;
+  }
+
+  private Optional<Map<String, byte[]>> readLatest(List<FileStore.Entry> logs) throws IOException {
+    for (FileStore.Entry log : logs.reversed()) {
+      List<FileStore.Entry> names = partsOf(log);
+      List<Optional<Part>> parts = files.askEach(names, this::readPart);
+      Map<String, byte[]> entries = new TreeMap<>();
+      for (int i = 0; i < parts.size(); i++) {
+        if (number(names.get(i), 0) != i || (parts.get(i).isEmpty() && i < parts.size() - 1)) {
+          throw new NoSuchFileException(
+              log.location(), null, "file number " + i + " of the records is missing or cut short");
+        }
+        parts.get(i).ifPresent(part -> apply(part, entries));
+      }
+      if (!entries.isEmpty()) {
+        return Optional.of(entries);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static void apply(Part part, Map<String, byte[]> entries) {
+    part.deletes.forEach(entries::remove);
+    entries.putAll(part.puts);
+  }
+
+  /** Empty if its writer never finished it. */
+  private Optional<Part> readPart(FileStore.Entry file) throws IOException {
+    byte[] bytes = readFile(file);
+    if (bytes.length < Long.BYTES) {
+      return Optional.empty();
+    }
+    ByteBuffer header = ByteBuffer.wrap(bytes);
+    int length = header.getInt();
+    if (header.getInt() == ~length && header.remaining() < length) {
+      return Optional.empty();
+    }
+    VersionedFile content =
+        VersionedFile.decode(SIGNATURE, Arrays.copyOfRange(bytes, Long.BYTES, bytes.length))
+            .orElseThrow(() -> new IOException(file.location() + " is damaged"));
+    if (!Term.canRead(content.format())) {
+      throw new IOException(file.location() + " is " + Term.whyNotReading(content.format()));
+    }
+    return Optional.of(Wire.decode(Part.class, content.body()));
+  }
+
+  private byte[] readFile(FileStore.Entry file) throws IOException {
+    return files.read(file.location(), 0, Math.toIntExact(file.bytes()));
+  }
+
+  /** An intact copy of a jar that any leader has left. */
+  Optional<byte[]> readJar(String digest) throws IOException {
+    for (FileStore.Entry term : terms().reversed()) {
+      Optional<FileStore.Entry> file = files.describe(jarIn(term.location(), digest));
+      if (file.isPresent()) {
+        byte[] jar = readFile(file.get());
+        if (Bytes.sha256(jar).equals(digest)) {
+          return Optional.of(jar);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Deletes what a log's snapshot has made needless. That is safe however late it runs. */
+  void deleteBefore(String directory, long log) throws IOException {
+    String own = directory.substring(directory.lastIndexOf('/') + 1);
+    for (FileStore.Entry term : terms()) {
+      if (term.name().compareTo(own) < 0) {
+        files.delete(term.location());
+      } else if (term.name().equals(own)) {
+        for (FileStore.Entry earlier : list(term.location(), NUMBER)) {
+          if (number(earlier, 0) < log) {
+            files.delete(earlier.location());
+          }
+        }
+      }
+    }
+  }
+
+  /** Deletes these, which have moved. Nothing happens if that is only another name for them. */
+  void deleteIfMoved(RecordDirectory present, String cluster) throws IOException {
+    if (owner().filter(owner -> owner.cluster.equals(cluster)).isPresent()) {
+      files.write(location() + "/moved", new byte[0]);
+      boolean same = files.describe(present.location() + "/moved").isPresent();
+      files.delete(same ? location() + "/moved" : location());
+    }
+  }
+
+  private List<FileStore.Entry> terms() throws IOException {
+    return list(location(), String.join("-", NUMBER, NUMBER, NUMBER));
+  }
+
+  private List<FileStore.Entry> partsOf(FileStore.Entry log) throws IOException {
+    return list(log.location(), NUMBER + "-" + NUMBER);
+  }
+
+  private List<FileStore.Entry> list(String directory, String pattern) throws IOException {
+    return files.list(directory).stream().filter(each -> each.name().matches(pattern)).toList();
+  }
+
+  private static long number(FileStore.Entry entry, int field) {
+    return HexFormat.fromHexDigitsToLong(entry.name().split("-", -1)[field]);
+  }
+
+  private static String hex(long number) {
+    return HexFormat.of().toHexDigits(number);
+  }
+}

@@ -1,0 +1,181 @@
+package tessera.core.records;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.metadata.Ancestry;
+import tessera.core.metadata.Fork;
+import tessera.core.metadata.KnownDisks;
+import tessera.core.metadata.Lineage;
+import tessera.core.metadata.Term;
+import tessera.core.records.RecordDirectory.Head;
+import tessera.core.records.RecordDirectory.Owner;
+import tessera.core.spi.Environment;
+import tessera.core.spi.MetadataStore;
+import tessera.core.task.Scope;
+import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Volumes;
+import tessera.protocol.Wire;
+
+/**
+ * Makes the controllers' records include all that the store has, and so all that was confirmed.
+ * Runs on the event loop.
+ *
+ * <pre>
+ * marked {@link #IMPORTING} --> fencing --the lease is over--> reading --> writing --> unmarked
+ * </pre>
+ *
+ * <p>Any leader that finds the mark begins again. Workers may have followed later writes, which
+ * nobody was told of and which are lost. So the lineage starts afresh, well beyond those.
+ */
+public final class RecordImport {
+  /** Is in records that came from another cluster, until its workers have been written off. */
+  public static final String INHERITED = "records-inherited";
+
+  /** Its value says whether some of the controllers' own records have been replaced. */
+  static final String IMPORTING = "records-importing";
+
+  /** Leaders that never reached the store left no trace, but their stamps must not be reused. */
+  private static final long SKIPPED_TERMS = 16;
+
+  private static final long SKIPPED_REVISIONS = 1L << 32;
+  private static final int KEYS_AT_ONCE = 500;
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final Logger LOG = LoggerFactory.getLogger(RecordImport.class);
+
+  private final Environment environment;
+  private final MetadataStore metadata;
+  private final RecordDirectory records;
+  private final String cluster;
+  private final Consumer<Map<String, byte[]>> done;
+  private final Scope scope;
+  private String failure = "";
+
+  RecordImport(
+      Environment environment,
+      MetadataStore metadata,
+      RecordDirectory records,
+      String cluster,
+      Consumer<Map<String, byte[]>> done) {
+    this.environment = environment;
+    this.metadata = metadata;
+    this.records = records;
+    this.cluster = cluster;
+    this.done = done;
+    scope = new Scope(environment.scheduler(), thrown -> failure = thrown.message());
+    scope.start("import-records", this::run);
+  }
+
+  /** Why the last attempt failed, or empty. */
+  String failure() {
+    return failure;
+  }
+
+  void close() {
+    scope.abort();
+  }
+
+  /** On a task. */
+  private void run() {
+    Optional<Owner> owner = Optional.empty();
+    while (true) {
+      try {
+        Owner last = records.owner().orElseThrow(() -> new IOException("they are gone"));
+        if (!last.cluster().equals(cluster)) {
+          throw new IOException("another cluster has taken them over");
+        }
+        if (owner.isEmpty()) {
+          owner = Optional.of(records.setOwner(new Owner(last.generation() + 1, cluster)));
+          scope.sleep(RecordLog.LEASE);
+        }
+        scope.post(this::write, restored(owner.get()));
+        return;
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("cannot read the records in {}: {}", records.location(), e.toString());
+        scope.post(() -> failure = String.valueOf(e.getMessage()));
+        scope.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** On a task. */
+  private Map<String, byte[]> restored(Owner owner) throws IOException {
+    Map<String, byte[]> own = metadata.initial();
+    Head head = records.head().orElseThrow(() -> new IOException("they are gone"));
+    boolean ownAreLater =
+        !Wire.decode(Boolean.class, own.getOrDefault(IMPORTING, new byte[0]))
+            && !Term.isBlank(own)
+            && !head.isBeyond(own);
+    Map<String, byte[]> next =
+        new TreeMap<>(
+            ownAreLater ? own : records.read().orElseThrow(() -> new IOException("none is whole")));
+    MetadataVersion version = Ancestry.of(next).version().orElseThrow();
+    // The head's last file may be unfinished, and this cluster may have led while it was blank.
+    long term = Math.max(head.version().term(), version.term());
+    term = Math.max(term, Ancestry.of(own).version().map(MetadataVersion::term).orElse(0L));
+    long revision = Math.max(head.version().revision(), version.revision()) + SKIPPED_REVISIONS;
+    int format = Wire.decode(Term.Head.class, next.getOrDefault(Term.HEAD, new byte[0])).format();
+    next.put(Term.HEAD, Wire.encode(Term.Head.class, new Term.Head(format, revision)));
+    var root = new Lineage.Ancestor(term + SKIPPED_TERMS, 0, revision);
+    next.put(Lineage.KEY, Wire.encode(Lineage.class, new Lineage(List.of(root))));
+    next.put(KnownDisks.KEY, Wire.encode(KnownDisks.class, KnownDisks.NONE));
+    next.keySet().removeAll(Set.of(IMPORTING, Fork.SERVERS));
+
+    Optional<Place> before = Place.in(next);
+    if (before.filter(place -> !place.owner().cluster().equals(cluster)).isPresent()) {
+      next.put(INHERITED, Wire.encode(Long.class, before.get().sinceTerm()));
+    }
+    Volumes volumes = Volumes.above(List.of(records.store()), environment.files().mounts());
+    long sinceTerm = before.map(Place::sinceTerm).orElse(root.term());
+    var place =
+        new Place(records.store(), records.name(), owner, Fork.idIn(next), volumes, sinceTerm);
+    next.put(Place.KEY, Wire.encode(Place.class, place));
+    LOG.warn(
+        ownAreLater
+            ? "{} shows that the controllers' records, at revision {}, lack nothing that was confirmed"
+            : "going on from the records in {}, at revision {}",
+        records.location(),
+        version.revision());
+    return next;
+  }
+
+  /** The version changes last, with the write that removes the mark. */
+  private void write(Map<String, byte[]> next) {
+    Map<String, byte[]> own = metadata.initial();
+    List<String> last = List.of(Term.HEAD, Lineage.KEY, Place.KEY, KnownDisks.KEY, IMPORTING);
+    Set<String> all = new TreeSet<>(own.keySet());
+    all.addAll(next.keySet());
+    List<String> differing = new ArrayList<>(all);
+    differing.removeIf(key -> last.contains(key) || Arrays.equals(own.get(key), next.get(key)));
+    if (!differing.isEmpty() && !differing.equals(List.of(Fork.SERVERS))) {
+      metadata.write(mark(true), Set.of(), () -> {});
+    }
+    for (int i = 0; i < differing.size(); i += KEYS_AT_ONCE) {
+      write(next, differing.subList(i, Math.min(differing.size(), i + KEYS_AT_ONCE)), () -> {});
+    }
+    write(next, last, () -> scope.post(done, next));
+  }
+
+  private void write(Map<String, byte[]> next, List<String> keys, Runnable written) {
+    Map<String, byte[]> puts = new TreeMap<>(next);
+    puts.keySet().retainAll(Set.copyOf(keys));
+    Set<String> deletes = new TreeSet<>(keys);
+    deletes.removeAll(puts.keySet());
+    metadata.write(puts, deletes, written);
+  }
+
+  static Map<String, byte[]> mark(boolean partial) {
+    return Map.of(IMPORTING, Wire.encode(Boolean.class, partial));
+  }
+}

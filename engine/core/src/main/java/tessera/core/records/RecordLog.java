@@ -1,0 +1,493 @@
+package tessera.core.records;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tessera.core.jar.JarDirectory;
+import tessera.core.metadata.Ancestry;
+import tessera.core.metadata.Fork;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.records.RecordDirectory.Head;
+import tessera.core.records.RecordDirectory.Owner;
+import tessera.core.spi.Environment;
+import tessera.core.spi.MetadataStore;
+import tessera.core.spi.RecordGate;
+import tessera.core.task.Scope;
+import tessera.core.task.Ticks;
+import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Volumes;
+import tessera.protocol.Wire;
+
+/**
+ * A metadata store whose writes are copied to the cluster's store, if it has one. A write is done
+ * as soon as the controllers have it. The copy follows within a second, or at once if something
+ * waits at the gate. Runs on the event loop.
+ *
+ * <pre>
+ * surveying --the takeover has begun the log--> recording its {@link Place} --> writing
+ *   | ^------------------------------a request fails, or the owner has changed-----'
+ *   `--the store has another owner, or later records--> closed
+ * </pre>
+ *
+ * <p>Seeing itself as the owner gives a cluster a lease on reads, which a successor waits out.
+ */
+final class RecordLog implements MetadataStore, RecordGate {
+  static final Duration LEASE = Duration.ofSeconds(2);
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecordLog.class);
+
+  private static final int IDLE_CHECK_TICKS = 10 * Ticks.PER_SECOND;
+
+  /** Nothing reads the files while the cluster runs, so they are replaced in case of damage. */
+  private static final int SNAPSHOT_TICKS = 3600 * Ticks.PER_SECOND;
+
+  /**
+   * What a store was seen to hold.
+   *
+   * @param hasForks whether copies of the cluster have records there. Only a blank cluster asks
+   */
+  record Survey(
+      RecordDirectory records, Optional<Owner> owner, Optional<Head> head, boolean hasForks) {}
+
+  private record Waiter(Need need, long write, long sinceNanos, Runnable action) {}
+
+  private final Environment environment;
+  private final MetadataStore metadata;
+  private final RecordSettings settings;
+  private final Consumer<Survey> listener;
+
+  /** What the controllers are known to have. */
+  private final Map<String, byte[]> entries;
+
+  private final Set<String> unwritten = new TreeSet<>();
+  private List<Waiter> waiters = new ArrayList<>();
+  private Copy copy;
+
+  /** Counts the writes that are done. What was inherited is the first. */
+  private long writes = 1;
+
+  private long exposed;
+  private boolean begun;
+  private boolean closed;
+
+  /** The listener is told of every survey, and may close the log. */
+  RecordLog(
+      Environment environment,
+      MetadataStore metadata,
+      RecordSettings settings,
+      Consumer<Survey> listener) {
+    this.environment = environment;
+    this.metadata = metadata;
+    this.settings = settings;
+    this.listener = listener;
+    entries = new TreeMap<>(metadata.initial());
+    copy = new Copy(settings.store().get());
+  }
+
+  @Override
+  public long term() {
+    return metadata.term();
+  }
+
+  @Override
+  public Map<String, byte[]> initial() {
+    return metadata.initial();
+  }
+
+  @Override
+  public Optional<Copies> copies() {
+    return metadata.copies();
+  }
+
+  @Override
+  public RecordGate gate() {
+    return this;
+  }
+
+  Map<String, byte[]> entries() {
+    return Collections.unmodifiableMap(entries);
+  }
+
+  @Override
+  public void write(Map<String, byte[]> puts, Set<String> deletes, Runnable done) {
+    if (puts.isEmpty() && deletes.isEmpty()) {
+      metadata.write(puts, deletes, done);
+    } else if (!closed) {
+      metadata.write(
+          puts,
+          deletes,
+          () -> {
+            deletes.forEach(entries::remove);
+            entries.putAll(puts);
+            if (copy.opened.isPresent()) {
+              unwritten.addAll(deletes);
+              unwritten.addAll(puts.keySet());
+            }
+            writes++;
+            done.run();
+          });
+    }
+  }
+
+  /** The term has made its first write, so the records may be copied. */
+  void begin() {
+    begun = true;
+    if (!copy.name.equals(nameIn(copy.store))) {
+      replaceCopy();
+    }
+    advance();
+  }
+
+  /** Drops all that waits, and takes no more changes. */
+  void close() {
+    closed = true;
+    waiters.clear();
+    copy.scope.abort();
+  }
+
+  void tick() {
+    if (!closed && !copy.store.equals(settings.store().get())) {
+      replaceCopy();
+    }
+    advance();
+  }
+
+  private void replaceCopy() {
+    copy.scope.abort();
+    copy = new Copy(settings.store().get());
+  }
+
+  private String nameIn(String store) {
+    int fork = Fork.idIn(entries);
+    return Place.in(entries)
+        .filter(place -> place.fork() == fork && place.store().equals(store))
+        .map(Place::name)
+        .orElse(settings.name() + (fork == 0 ? "" : "-" + Integer.toHexString(fork)));
+  }
+
+  /** The latest survey, unless the store has failed since. */
+  Optional<Survey> survey() {
+    return copy.survey;
+  }
+
+  /** Whether there is a store that may yet give its first answer. */
+  boolean awaitsSurvey() {
+    return !copy.store.isEmpty() && copy.survey.isEmpty() && !copy.looking.isAway();
+  }
+
+  @Override
+  public void await(Need need, Runnable action) {
+    long write = need == Need.CURRENT ? exposed : writes;
+    Waiter waiter = new Waiter(need, write, environment.scheduler().nowNanos(), action);
+    if (!closed && copy.store.isEmpty()) {
+      action.run();
+    } else if (!closed) {
+      waiters.add(waiter);
+      advance();
+    }
+  }
+
+  @Override
+  public String store() {
+    return copy.store;
+  }
+
+  @Override
+  public void expose() {
+    exposed = writes;
+  }
+
+  @Override
+  public boolean hasInherited() {
+    return copy.store.isEmpty() || copy.logged > 0;
+  }
+
+  @Override
+  public String problem() {
+    StoreRequests failing = copy.looking.isAway() ? copy.looking : copy.writing;
+    return failing.isAway()
+        ? "the leader cannot keep its records in %s: %s".formatted(copy.store, failing.problem())
+        : "";
+  }
+
+  private void advance() {
+    if (closed) {
+      return;
+    }
+    List<Waiter> due = new ArrayList<>();
+    List<Waiter> left = new ArrayList<>();
+    waiters.forEach(each -> (copy.store.isEmpty() || copy.meets(each) ? due : left).add(each));
+    waiters = left;
+    if (!copy.store.isEmpty()) {
+      copy.advance();
+    }
+    due.stream().filter(_ -> !closed).forEach(each -> each.action.run());
+  }
+
+  private MetadataVersion version() {
+    return Ancestry.of(entries).version().orElseThrow();
+  }
+
+  private record Written(Optional<Owner> owner, long seenNanos, long log, boolean hasAllJars) {}
+
+  /** The records in one store. */
+  private final class Copy {
+    final String store;
+    final String name;
+    final Scope scope = new Scope(environment.scheduler(), failure -> LOG.warn(failure.message()));
+    final StoreRequests looking =
+        new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
+    final StoreRequests writing =
+        new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
+
+    Optional<Survey> survey = Optional.empty();
+
+    /** The number of the last write that the store has, or 0. */
+    long logged;
+
+    private final RecordDirectory records;
+    private final Optional<Place> former = Place.in(entries);
+    private Optional<LogWriter> writer = Optional.empty();
+
+    /** Present from when the place is recorded until the next survey. */
+    private Optional<Owner> opened = Optional.empty();
+
+    private Optional<Long> seenNanos = Optional.empty();
+    private boolean placing;
+    private boolean deleting;
+    private boolean needsSnapshot;
+    private long snapshotTick;
+    private Set<String> jars = Set.of();
+    private boolean hasAllJars;
+
+    Copy(String store) {
+      this.store = store;
+      name = nameIn(store);
+      records = new RecordDirectory(environment.files(), store, name);
+    }
+
+    boolean meets(Waiter waiter) {
+      boolean isOwner = isSeenSince(waiter.sinceNanos - LEASE.toNanos());
+      boolean isStored = logged >= waiter.write || Term.isBlank(entries);
+      return switch (waiter.need) {
+        case STORED -> isOwner && isStored;
+        case REMOVABLE ->
+            isOwner
+                && (isStored
+                    || (writing.hasFailed() && writing.isAway() && logged >= Math.max(1, exposed)));
+        case STORED_UNLESS_AWAY, CURRENT ->
+            looking.isAway() || (isOwner && (isStored || writing.isAway()));
+      };
+    }
+
+    private boolean isSeenSince(long nanos) {
+      return seenNanos.filter(seen -> seen - nanos > 0).isPresent();
+    }
+
+    void advance() {
+      boolean doubted =
+          waiters.stream().anyMatch(each -> !isSeenSince(each.sinceNanos - LEASE.toNanos()));
+      if (looking.isReady()
+          && (survey.isEmpty()
+              || doubted
+              || looking.hasFailed()
+              || looking.idleTicks() >= IDLE_CHECK_TICKS)) {
+        look();
+      }
+      if (!begun || survey.isEmpty() || placing || !writing.isReady() || Term.isBlank(entries)) {
+        return;
+      }
+      long idleTicks = writing.idleTicks();
+      needsSnapshot |= settings.ageTicks().getAsLong() - snapshotTick >= SNAPSHOT_TICKS;
+      if (opened.isEmpty()) {
+        open(survey.get());
+      } else if (needsSnapshot
+          || waiters.stream().anyMatch(each -> each.write > logged)
+          || (logged < writes && idleTicks >= Ticks.PER_SECOND)
+          || (!hasAllJars && idleTicks >= IDLE_CHECK_TICKS)) {
+        write(opened.get(), writer.orElseThrow());
+      }
+    }
+
+    private Optional<Place> place() {
+      return Place.in(entries).filter(it -> it.store().equals(store) && it.name().equals(name));
+    }
+
+    private void look() {
+      long nanos = environment.scheduler().nowNanos();
+      Volumes volumes = place().map(Place::volumes).orElse(Volumes.NONE);
+      Optional<Owner> expected = opened;
+      boolean blank = Term.isBlank(entries);
+      looking.start(
+          "look-at-records",
+          () -> {
+            // Without its mount, a store only seems to be empty.
+            volumes.requireMounted(store, environment.files().mounts());
+            Optional<Owner> owner = records.owner();
+            return expected.isPresent() && expected.equals(owner)
+                ? Optional.<Survey>empty()
+                : Optional.of(new Survey(records, owner, records.head(), blank && hasForks()));
+          },
+          found -> {
+            // It may have begun before this leader became the owner.
+            if (found.isPresent() && expected.equals(opened) && !placing) {
+              survey = found;
+              logged = found.get().head.isPresent() ? logged : 0;
+              opened = Optional.empty();
+              listener.accept(found.get());
+            }
+            if (survey.isPresent() && expected.equals(opened)) {
+              saw(nanos);
+            }
+          },
+          () -> {});
+    }
+
+    private void saw(long nanos) {
+      if (!isSeenSince(nanos)) {
+        seenNanos = Optional.of(nanos);
+      }
+    }
+
+    /** On a task. */
+    private boolean hasForks() throws IOException {
+      return RecordDirectory.allIn(environment.files(), store).stream()
+          .anyMatch(each -> each.name().startsWith(name + "-"));
+    }
+
+    /** A deposed leader cannot record a place, and so never writes under a later generation. */
+    private void open(Survey found) {
+      placing = true;
+      Optional<Place> before = place();
+      long generation = before.map(place -> place.owner().generation()).orElse(1L);
+      long sinceTerm = former.map(Place::sinceTerm).orElse(version().term());
+      int fork = Fork.idIn(entries);
+      writing.prepare(
+          "open-records",
+          () -> {
+            Owner owner =
+                found.owner.isPresent()
+                    ? found.owner.get()
+                    : records.setOwner(new Owner(generation, settings.cluster()));
+            Volumes volumes = Volumes.above(List.of(store), environment.files().mounts());
+            return new Place(store, name, owner, fork, volumes, sinceTerm);
+          },
+          place -> {
+            Map<String, byte[]> puts = Map.of(Place.KEY, Wire.encode(Place.class, place));
+            RecordLog.this.write(puts, Set.of(), () -> opened(place.owner()));
+          },
+          this::surveyAgain);
+    }
+
+    private void opened(Owner owner) {
+      placing = false;
+      opened = Optional.of(owner);
+      needsSnapshot = true;
+      String directory = records.directoryOf(owner, version());
+      if (writer.filter(each -> each.directory.equals(directory)).isEmpty()) {
+        var ownJars = new JarDirectory(environment.files(), settings.stateDirectory());
+        writer = Optional.of(new LogWriter(records, directory, ownJars));
+      }
+      RecordLog.this.advance();
+    }
+
+    private void surveyAgain() {
+      placing = false;
+      survey = Optional.empty();
+      opened = Optional.empty();
+    }
+
+    private void write(Owner owner, LogWriter to) {
+      boolean whole = needsSnapshot || to.isFull();
+      if (whole || unwritten.stream().anyMatch(JobMetadata::beginsOrEndsJob)) {
+        jars =
+            JobMetadata.unfinishedIn(entries).stream()
+                .flatMap(job -> job.jarDigest().stream())
+                .collect(Collectors.toSet());
+      }
+      RecordDirectory.Part part = takePart(whole);
+      Set<String> needed = jars;
+      long upTo = writes;
+      long revision = version().revision();
+      writing.start(
+          "write-records",
+          () -> {
+            long log = 0;
+            if (whole) {
+              log = to.writeSnapshot(revision, part, needed);
+            } else {
+              to.append(revision, part, needed);
+            }
+            long nanos = environment.scheduler().nowNanos();
+            Optional<Owner> found = records.owner();
+            return new Written(
+                found, nanos, log, found.equals(Optional.of(owner)) && to.retainJars(needed));
+          },
+          written -> {
+            if (!written.owner.equals(Optional.of(owner))) {
+              seenNanos = Optional.empty();
+              surveyAgain();
+              return;
+            }
+            logged = upTo;
+            hasAllJars = written.hasAllJars;
+            saw(written.seenNanos);
+            if (whole) {
+              deleteBefore(to.directory, written.log);
+            }
+          },
+          this::surveyAgain);
+    }
+
+    private RecordDirectory.Part takePart(boolean whole) {
+      var part =
+          new RecordDirectory.Part(new TreeMap<>(whole ? entries : Map.of()), new ArrayList<>());
+      if (whole) {
+        needsSnapshot = false;
+        snapshotTick = settings.ageTicks().getAsLong();
+      }
+      for (String key : whole ? Set.<String>of() : unwritten) {
+        byte[] value = entries.get(key);
+        if (value == null) {
+          part.deletes().add(key);
+        } else {
+          part.puts().put(key, value);
+        }
+      }
+      unwritten.clear();
+      return part;
+    }
+
+    /** Records that stayed in the cluster's former store would pass for its latest. */
+    private void deleteBefore(String directory, long log) {
+      Optional<RecordDirectory> left =
+          former
+              .filter(it -> !it.store().equals(store) && it.fork() == Fork.idIn(entries))
+              .map(it -> new RecordDirectory(environment.files(), it.store(), it.name()));
+      if (!deleting) {
+        deleting = true;
+        scope.start("delete-records", () -> records.deleteBefore(directory, log), this::deleted);
+      }
+      if (left.isPresent()) {
+        scope.start(
+            "delete-former-records", () -> left.get().deleteIfMoved(records, settings.cluster()));
+      }
+    }
+
+    private void deleted() {
+      deleting = false;
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package tessera.simulation.invariant;
+
+import java.util.HashMap;
+import java.util.Map;
+import tessera.testkit.world.World;
+
+/**
+ * A cluster and those that are started from its store act as one. Whichever of them answers a read
+ * shows all that any of them had confirmed when the read began, and nothing that was never sent.
+ * Each counter and each table's content only ever rises.
+ */
+public final class ConfirmedOutlivesTheCluster extends Invariant {
+  private final Map<String, Long> sent = new HashMap<>();
+  private final Map<String, Long> confirmed = new HashMap<>();
+
+  public ConfirmedOutlivesTheCluster(World world) {
+    super(world);
+  }
+
+  public void sent(String value) {
+    sent.merge(value, 1L, Long::sum);
+  }
+
+  public void confirmed(String value) {
+    confirmed.merge(value, 1L, Long::sum);
+  }
+
+  /** The least that a read which begins now may show. */
+  public long least(String value) {
+    return confirmed.getOrDefault(value, 0L);
+  }
+
+  public void read(String cluster, String value, long least, long found) {
+    long most = sent.getOrDefault(value, 0L);
+    if (found < least || found > most) {
+      broken("%s says that %s is %d, and not from %d to %d", cluster, value, found, least, most);
+    }
+  }
+
+  public void lost(String cluster, String what) {
+    broken("%s has lost %s", cluster, what);
+  }
+}
