@@ -16,19 +16,22 @@ Twenty-one patterns told days from parts. `ip_version=6` replaced `ip_version=4`
 | **Days by a published rule, and a check that can only refuse** | Chosen |
 
 `BatchPath` finds a file's day, and `BatchDoubts` the names that may tell batches apart too. The latter still has a list of words, but a wrong entry costs an option and never a result.
-It is not less code: about 710 lines for 485, much of it the option itself and the remedies in its messages.
+It is not less code: about 760 lines for 485, much of it the option itself and the remedies in its messages.
 
 The old and new rules were compared on 71,234 random pairs of paths, built from 68 kinds of name:
 
 | Old | Now the same | Now refused | Now another result |
 |---|--:|--:|--:|
-| One batch | 7,757 | 6,830 | 0 |
-| Two batches | 15,686 | 25,402 | 433 |
+| One batch | 6,078 | 8,509 | 0 |
+| Two batches | 15,686 | 25,406 | 429 |
 
-Every one of the 433 that was looked at has two times that contradict each other, such as `night4/2027-01-05` beside `night5/2027-01-04`, or a `year=` that is not its date's. The date now wins, as the manual said.
+Every one of the 429 that was looked at has two times that contradict each other, such as `night4/2027-01-05` beside `night5/2027-01-04`, or a `year=` that is not its date's. The date now wins, as the manual said.
 Of 15,126 pairs that the old rules refused, 2,724 are now read, mostly as they have a plain day beside some other date. The names are far odder than real ones. Of the 63 layouts that the tests had accepted, 16 need an option.
 
 The first draft let a date in a file's name outrank `pt=20270104`. Trino stamps its files with the day on which it writes them, so a backfill of a week would have been one batch. The comparison found that; the tests had not.
+
+A review then found that `links-0104` and `links-0105` still added up. So a number in which the names of one directory's files differ must count from 0 or 1.
+No rule can tell `tag=old` and `tag=young` from `region=eu` and `region=us`, or `01.csv` and `02.csv` from two parts. They add up, and the job says so.
 
 ## Versions
 

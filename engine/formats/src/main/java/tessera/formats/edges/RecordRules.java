@@ -13,6 +13,7 @@ import tessera.formats.expressions.Values;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
+import tessera.formats.records.ValueType;
 
 /** Applies {@code --where} and {@code --latest-by} to the records of one split. */
 final class RecordRules {
@@ -196,7 +197,8 @@ final class RecordRules {
     return switch (schema.format()) {
       case TEXT, CSV -> isTextId ? Typing.TEXT : column < 2 ? Typing.NUMBER_ID : Typing.FIELD;
       case JSON -> isTextId ? Typing.JSON_ID : Typing.JSON;
-      case PARQUET -> Typing.OWN;
+      case PARQUET ->
+          isTextId && schema.field(inFile).element() == ValueType.TEXT ? Typing.TEXT : Typing.OWN;
     };
   }
 }

@@ -14,6 +14,7 @@ import tessera.formats.expressions.Values.Type;
  * first of these rules that applies does so.
  *
  * <ol>
+ *   <li>A text id equals a whole constant by its digits, and is refused beside any other type.
  *   <li>If one side is a number, a time or a boolean, the other is read as one.
  *   <li>Beside a text id or a {@code CAST} to {@code VARCHAR}, a field is text.
  *   <li>Two fields without types are refused, unless one is an id that is a number.
@@ -85,7 +86,9 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
 
   private static Bound comparison(Expression.Call call, Bound a, Bound b) {
     Typing first = a.typing.or(b.typing);
-    if (first.type() != Type.ANY) {
+    if (first.type() != Type.ANY && (isTextId(a, call) || isTextId(b, call))) {
+      return besideId(call, a, b, first.type());
+    } else if (first.type() != Type.ANY) {
       return call(call, List.of(a.as(first), b.as(first)));
     } else if (isText(a, call) || isText(b, call)) {
       return call(call, List.of(asText(a, call), asText(b, call)));
@@ -118,6 +121,22 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
         : call(call, List.of(asText(a, call), asText(b, call)));
   }
 
+  private static boolean isTextId(Bound side, Expression.Call comparison) {
+    return side.expression instanceof Expression.Name && isText(side, comparison);
+  }
+
+  /** As a number, {@code 007} would be another page's id. */
+  private static Bound besideId(Expression.Call call, Bound a, Bound b, Type type) {
+    Bound id = isTextId(a, call) ? a : b;
+    if (call.operator().testsEquality()
+        && (isTextId(a, call) ? b : a).expression instanceof Expression.Constant(Long _, int _)) {
+      return call(call, List.of(asText(a, call), asText(b, call)));
+    }
+    throw new Expression.Mistake(
+        call.position(),
+        "ids are text here; write %s, or compare with a string".formatted(id.cast(type.inSql())));
+  }
+
   private static boolean isText(Bound side, Expression.Call comparison) {
     return side.typing == Typing.TEXT
         || (side.typing == Typing.JSON_ID && comparison.operator().testsEquality());
@@ -135,11 +154,17 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
     if (constant.isPresent()) {
       return new Bound(side.expression, _ -> constant.get(), Typing.TIME);
     }
-    String expected =
-        "%s, or else %s in the condition".formatted(Values.A_TIME, field.cast("VARCHAR"));
     return side.map(
         Typing.TIME,
-        value -> Times.parse(value.toString()).orElseThrow(() -> new BadRecordException(expected)));
+        value -> Times.parse(value.toString()).orElseThrow(() -> notATime(value, field)));
+  }
+
+  private static BadRecordException notATime(Object value, Bound field) {
+    return new BadRecordException(
+        Type.spelledBy(value.toString()) == Type.NUMBER
+            ? Values.A_TIME + " (for numbers such as this, compare with a number)"
+            : "%s (if this is no time, %s compares its characters)"
+                .formatted(Values.A_TIME, field.cast("VARCHAR")));
   }
 
   private static Bound checked(Expression.Call call, Bound a, Bound b, Bound field) {

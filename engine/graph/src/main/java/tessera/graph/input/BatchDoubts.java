@@ -1,10 +1,14 @@
 package tessera.graph.input;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tessera.graph.input.BatchPath.Day;
 import tessera.graph.input.BatchPath.Source;
 
@@ -18,7 +22,7 @@ final class BatchDoubts {
   record Doubt(int place, String text) {}
 
   private static final String UNIT =
-      "(?<![a-z])(?:year|month|week|(?:week)?day|doy|date|dt|ds|night|hour|hr|minute|time|timestamp|ts|batch|run|version|snapshot|crawl|fetched|segment)";
+      "(?<![a-z])(?:year|month|week|(?:week)?day|doy|date|dt|ds|night|hour|hr|hh|h(?==|$)|minute|min|time|timestamp|ts|batch|run|version|snapshot|crawl|fetched|segment)";
 
   private static final Pattern KEY_OF_TIME = Pattern.compile("(?i)" + UNIT + "(?![a-z])");
 
@@ -33,6 +37,7 @@ final class BatchDoubts {
           "(?i)"
               + UNIT
               + "[-_]?\\d|(?<!\\d)(?:(?:19|20)\\d\\d|[1-3]\\d{5})|(?:19|20)\\d\\d(?!\\d)(?<=\\d{8})|(?<![a-z\\d])[wq]\\d\\d?(?![a-z\\d])|"
+              + "(?<!\\d)\\d\\d?([-_.])\\d\\d?\\1\\d\\d(?!\\d)|"
               + MONTH_OR_WEEKDAY.pattern());
 
   private static final Pattern TIME_OF_DAY =
@@ -40,7 +45,8 @@ final class BatchDoubts {
 
   /** Writers number the pieces of one table after such a word. */
   private static final Pattern PART =
-      Pattern.compile("(?i)(?<![a-z])(?:part|shard|chunk|bucket)(?![a-z])|^data_(?=\\d{1,5}$)");
+      Pattern.compile(
+          "(?i)(?<![a-z])(?:part|shard|chunk|bucket)(?![a-z]|[-_]?1\\d{9})|^data_(?=\\d{1,5}$)");
 
   private BatchDoubts() {}
 
@@ -103,6 +109,34 @@ final class BatchDoubts {
                     || mayBeTime(file, date.from())
                     || file.days().contains(date))
         .toList();
+  }
+
+  /**
+   * Files of one batch and directory whose names differ in a number that is no count of parts, as
+   * with {@code links-0104} and {@code links-0105}. A count starts at 0 or 1, or is padded to five
+   * digits.
+   */
+  static Optional<List<BatchPath>> uncountedAmong(List<BatchPath> batch) {
+    Map<List<String>, List<BatchPath>> byShape = new LinkedHashMap<>();
+    for (BatchPath file : batch) {
+      List<String> shape = new ArrayList<>(file.names());
+      String name = shape.removeLast();
+      if (!name.contains(BatchPath.RANDOM_ID) && !PART.matcher(name).find()) {
+        shape.add(BatchOrder.shapeOf(name));
+        byShape.computeIfAbsent(shape, _ -> new ArrayList<>()).add(file);
+      }
+    }
+    return byShape.values().stream().filter(alike -> !areCounted(alike)).findFirst();
+  }
+
+  private static boolean areCounted(List<BatchPath> alike) {
+    List<List<String>> numbers =
+        alike.stream().map(file -> BatchOrder.numbersIn(file.names().getLast())).toList();
+    return IntStream.range(0, numbers.getFirst().size())
+        .mapToObj(at -> numbers.stream().map(each -> each.get(at)).distinct().toList())
+        .filter(values -> values.size() > 1)
+        .limit(1)
+        .allMatch(values -> values.stream().anyMatch(value -> value.matches("0*[01]|00\\d{3,}")));
   }
 
   /** As {@code 01} and {@code mon=Jan} may, but not {@code region=us-east-1}. */

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.formats.expressions.Values;
@@ -28,28 +29,29 @@ final class BatchOrder {
               && values.stream().allMatch(BatchDoubts.MONTH_OR_WEEKDAY.asPredicate())
           ? Optional.empty()
           : Optional.of(Comparator.naturalOrder());
-    } else if (values.stream()
-            .map(value -> NUMBER.matcher(value).replaceAll("0"))
-            .distinct()
-            .count()
-        > 1) {
+    } else if (values.stream().map(BatchOrder::shapeOf).distinct().count() > 1) {
       return Optional.empty();
     }
-    List<BigInteger[]> numbers = values.stream().map(BatchOrder::numbersIn).toList();
+    List<BigInteger[]> numbers = values.stream().map(BatchOrder::valuesIn).toList();
     long differing =
         IntStream.range(0, numbers.getFirst().length)
             .filter(at -> numbers.stream().map(each -> each[at]).distinct().count() > 1)
             .count();
     return differing < 2 || values.stream().allMatch(value -> value.matches("\\D*(19|20)\\d\\d.*"))
-        ? Optional.of(Comparator.comparing(BatchOrder::numbersIn, Arrays::compare))
+        ? Optional.of(Comparator.comparing(BatchOrder::valuesIn, Arrays::compare))
         : Optional.empty();
   }
 
-  private static BigInteger[] numbersIn(String value) {
-    return NUMBER
-        .matcher(value)
-        .results()
-        .map(number -> new BigInteger(number.group()))
-        .toArray(BigInteger[]::new);
+  /** The same for names that are alike but for their numbers. */
+  static String shapeOf(String name) {
+    return NUMBER.matcher(name).replaceAll("0");
+  }
+
+  static List<String> numbersIn(String name) {
+    return NUMBER.matcher(name).results().map(MatchResult::group).toList();
+  }
+
+  private static BigInteger[] valuesIn(String name) {
+    return numbersIn(name).stream().map(BigInteger::new).toArray(BigInteger[]::new);
   }
 }

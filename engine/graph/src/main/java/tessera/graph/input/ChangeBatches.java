@@ -102,14 +102,18 @@ public record ChangeBatches(List<List<Split>> batches, Optional<String> note) {
         requireSame(other, file, this::doubtsWithin);
         requireSame(first, file, Listing::doubtsAcross);
       }
-      if (firstDay.isEmpty()) {
-        return NONE;
+      String key = firstDay.isEmpty() ? NONE : DAY;
+      List<List<BatchPath>> batches = batchesBy(key);
+      for (int at = 0; at < batches.size(); at++) {
+        List<BatchPath> uncounted = BatchDoubts.uncountedAmong(batches.get(at)).orElse(List.of());
+        if (!uncounted.isEmpty()) {
+          BatchPath one = uncounted.getFirst();
+          throw doubt(one, uncounted.getLast(), one.names().size() - 1);
+        } else if (at > 0) {
+          requireOrder(batches.get(at - 1).getFirst(), batches.get(at).getFirst());
+        }
       }
-      List<List<BatchPath>> days = batchesBy(DAY);
-      for (int at = 1; at < days.size(); at++) {
-        requireOrder(days.get(at - 1).getFirst(), days.get(at).getFirst());
-      }
-      return DAY;
+      return key;
     }
 
     private void requireOrder(BatchPath earlier, BatchPath later) {

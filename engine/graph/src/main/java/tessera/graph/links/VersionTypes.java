@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.formats.expressions.Expression;
@@ -29,8 +30,8 @@ public final class VersionTypes {
     TIME,
     WORD,
 
-    /** Such as {@code 01/02/2027}. */
-    OTHER_TIME,
+    /** Such as {@code 01/02/2027}, {@code 9:05} or {@code 9,5}, whose order is not that of text. */
+    UNREADABLE,
 
     /** {@code NaN} or blanks, which are null beside numbers or times, and words beside words. */
     MISSING,
@@ -50,6 +51,10 @@ public final class VersionTypes {
       return inputsOfText.contains(input);
     }
   }
+
+  /** Digits and signs, unless they are a year and then pairs, as in {@code 2027-01-04-10}. */
+  private static final Pattern FIGURES =
+      Pattern.compile("(?!\\d{4}(?:[-_](?:\\d\\d)+)+$)[^\\p{L}\\d]*\\d\\P{L}*");
 
   private final boolean isCast;
   private final SortedMap<Integer, Map<Kind, Example>> examples = new TreeMap<>();
@@ -88,7 +93,9 @@ public final class VersionTypes {
     if (word.isBlank() || Values.isNotFinite(word)) {
       return besideNumbers(word) == null ? Kind.MISSING : Kind.INFINITY;
     }
-    return Times.resemblesTime(word) ? Kind.OTHER_TIME : Kind.WORD;
+    return Times.resemblesTime(word) || FIGURES.matcher(word).matches()
+        ? Kind.UNREADABLE
+        : Kind.WORD;
   }
 
   /** The only words that a column of numbers or times can have. */
@@ -131,11 +138,11 @@ public final class VersionTypes {
   }
 
   private static Type typeOf(String column, Map<Kind, Example> kinds) {
-    Example otherTime = kinds.get(Kind.OTHER_TIME);
-    if (otherTime != null) {
+    Example unreadable = kinds.get(Kind.UNREADABLE);
+    if (unreadable != null) {
       throw new BadInputException(
-          "--latest-by: %s has \"%s\", which may be a time, but is not ISO 8601; write times as 2027-01-31 23:59:00+01:00, or give %s to order the values as text"
-              .formatted(column, otherTime.value, option("", column, Type.TEXT)));
+          "--latest-by: %s has \"%s\", which is no plain number, and is not ISO 8601; write numbers as 1234.5 and times as 2027-01-31 23:59:00+01:00, or give %s if the order of their characters is right"
+              .formatted(column, unreadable.value, option("", column, Type.TEXT)));
     }
     List<Example> deciding =
         kinds.values().stream()

@@ -77,6 +77,8 @@ class ChangeBatchesTest {
         "y=2027/m=1/d=4/0 y=2027/m=1/d=4/1 changes",
         "2027-W01/0 2027-W01/1 changes",
         "part-00000-tid-5-2026-1-c000 part-00001-tid-5-2027-1-c000 changes",
+        "links-1.csv links-2.csv changes",
+        "000003_0 000007_0 changes",
         "a b changes",
         "day=2027-01-04/ip=4/a day=2027-01-04/ip=6/a changes",
         "region=eu/a region=us/a changes/*",
@@ -125,6 +127,11 @@ class ChangeBatchesTest {
         "fetched_at=1799020800/a fetched_at=1799107200/a changes/* changes/* fetched_at",
         "day=2027-01-04/hour=9/a day=2027-01-04/hour=10/a changes changes day,hour",
         "links-1799020800.txt links-1799107200.txt changes changes name",
+        "links-0104.txt links-0105.txt changes changes name",
+        "1-4-27.txt 1-5-27.txt changes changes name",
+        "part-1799020800 part-1799107200 changes changes name",
+        "day=2027-01-04/h=9/a day=2027-01-04/h=10/a changes changes day,h",
+        "day=2027-01-04/0900.txt day=2027-01-04/1000.txt changes changes/*/* name",
         "old/a young/a changes changes name",
         "n=9/a n=10/a changes changes n"
       })
@@ -171,6 +178,7 @@ class ChangeBatchesTest {
         "day=31-12-2026/a day=01-01-2027/a changes",
         "batch=1/expires=2027-06-01/a batch=1/expires=2027-02-01/a changes",
         "2027/Jan/day=31/a 2027/Feb/day=01/a changes",
+        "12-31-26.txt 1-1-27.txt changes",
         "day=1/a late changes",
         "site=2/day=1/a site=1/day=2/a changes",
         "run=2027-01-09/day=2027-01-04/a run=2027-01-08/day=2027-01-05/a changes",
