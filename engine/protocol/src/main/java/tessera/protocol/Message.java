@@ -30,6 +30,7 @@ public sealed interface Message {
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
    * @param disk the id of its state directory
+   * @param machine equal for the nodes of one machine, whatever their addresses
    * @param graceMillis present once it has been given notice: it exits so long after that at most
    * @param leaderlessMillis for the latest terms, from the last word of the leader before to the
    *     first of theirs
@@ -47,7 +48,8 @@ public sealed interface Message {
       List<ReplicaReport> replicaReports,
       String diskProblem,
       Optional<Long> graceMillis,
-      Map<Long, Long> leaderlessMillis)
+      Map<Long, Long> leaderlessMillis,
+      long machine)
       implements Message {}
 
   /** What the leader knows of a worker's saved files, once it has given notice. */
@@ -118,8 +120,29 @@ public sealed interface Message {
       boolean fit,
       Map<String, Long> jars,
       Optional<SidecarJobs> sidecars,
-      Optional<JarsInUse> jarsInUse)
-      implements Message {}
+      Optional<JarsInUse> jarsInUse,
+      Optional<DiskReport> disk)
+      implements Message {
+    public ControllerHeartbeat with(DiskReport report) {
+      return new ControllerHeartbeat(
+          controller,
+          all,
+          hears,
+          voting,
+          listed,
+          fit,
+          jars,
+          sidecars,
+          jarsInUse,
+          Optional.of(report));
+    }
+  }
+
+  /**
+   * The part of a {@link Heartbeat} that a controller sends as a holder of saved files. The leader
+   * sends it a {@link Directive}, as to a worker.
+   */
+  record DiskReport(Member holder, long machine, List<ReplicaReport> replicaReports) {}
 
   /**
    * From the leader: each jar that controllers are to keep, and the stamp since which.

@@ -142,14 +142,21 @@ public sealed interface Request {
    * were handled. A refusal means that this copy of the call changed nothing.
    *
    * @param submission if present, a job of that name with another one refuses the call
+   * @param isQuery the sender's word that it changes nothing, so that it need not wait as updates
+   *     do. It gives no permission
    */
-  record Call(String job, Optional<Long> submission, String service, List<byte[]> requests)
+  record Call(
+      String job, Optional<Long> submission, String service, List<byte[]> requests, boolean isQuery)
       implements Request {
     /** The leader refuses a call of more {@link #bytes}. */
     public static final int MOST_BYTES = 8 << 20;
 
     /** Counted for the call and for each request, so that empty ones are bounded too. */
     public static final int OVERHEAD_BYTES = 48;
+
+    public Call(String job, Optional<Long> submission, String service, List<byte[]> requests) {
+      this(job, submission, service, requests, /* isQuery= */ false);
+    }
 
     public Call(String job, String service, List<byte[]> requests) {
       this(job, Optional.empty(), service, requests);
@@ -330,7 +337,12 @@ public sealed interface Request {
    * @param onward the address of the worker that it is to ask in turn; empty for its own disk
    */
   record ReadRange(String onward, long dataset, SavedFileName file, long offset, int length)
-      implements OfTables {}
+      implements OfTables {
+    /** The same read, as its holder is asked for it. */
+    public ReadRange direct() {
+      return new ReadRange("", dataset, file, offset, length);
+    }
+  }
 
   /**
    * To a worker outside an epoch: the next bytes of a saved file. A repeat changes nothing. The

@@ -9,6 +9,7 @@ import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
 import tessera.frontier.Frontier;
 import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.Envelope;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Reply;
@@ -30,9 +31,12 @@ interface FrontierJob {
   static FrontierJob of(JobSpec job, ProtocolClient client) {
     return envelopes -> {
       List<byte[]> requests = envelopes.stream().map(Envelope.CODEC::encode).toList();
+      boolean isQuery =
+          envelopes.stream().allMatch(each -> each.open().filter(Command::isQuery).isPresent());
       try {
         Request call =
-            new Request.Call(job.name(), Optional.of(job.submission()), Frontier.SERVICE, requests);
+            new Request.Call(
+                job.name(), Optional.of(job.submission()), Frontier.SERVICE, requests, isQuery);
         Context crawler = Context.current();
         Reply reply = Client.await(client.onlyWhile(() -> !crawler.isCancelled()).send(call));
         return ((Reply.Served) reply).replies().stream().map(Answer.CODEC::decode).toList();

@@ -9,6 +9,22 @@ import java.util.Optional;
  * job itself never reads a wall clock.
  */
 public sealed interface Command {
+  /** Whether it only asks what is stored, and so need not wait while updates do. */
+  default boolean isQuery() {
+    return switch (this) {
+      case Total _,
+          ListQueues _,
+          Search _,
+          ListUrls _,
+          Find _,
+          ListCrawls _,
+          IsActive _,
+          AreFormer _ ->
+          true;
+      case Put _, Lease _, Once _, BeginChange _, Delivered _, Extend _ -> false;
+    };
+  }
+
   /**
    * Stores URLs. Answered by {@link Answer.Done} or {@link Answer.Deferred}.
    *

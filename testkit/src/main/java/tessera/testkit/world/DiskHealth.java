@@ -14,6 +14,7 @@ public final class DiskHealth {
   private long directoryStalledUntil;
   private long listingsStalledUntil;
   private int slowness = 1;
+  long freeBytes = Long.MAX_VALUE;
 
   DiskHealth(World world) {
     this.world = world;
@@ -23,6 +24,11 @@ public final class DiskHealth {
   public Runnable fill() {
     fillings++;
     return () -> fillings--;
+  }
+
+  /** Sets what the disk tells a process that asks for its free space. Writes do not change it. */
+  public void setFreeBytes(long bytes) {
+    freeBytes = bytes;
   }
 
   /** Fails every operation, and returns what ends that. */

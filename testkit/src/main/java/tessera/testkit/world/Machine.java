@@ -16,6 +16,7 @@ public final class Machine {
   private final Disk disk;
   private @Nullable SimulatedProcess process;
   boolean powered = true;
+  long id;
   private long clockOffset;
   private int slowness = 1;
   long lagNanos;
@@ -39,6 +40,12 @@ public final class Machine {
     this.world = world;
     this.name = name;
     disk = new Disk(world);
+    id = name.hashCode();
+  }
+
+  /** Has its node say that it runs on the other's machine. Faults still strike each by itself. */
+  public void colocateWith(Machine other) {
+    id = other.id;
   }
 
   public String name() {

@@ -13,14 +13,16 @@ public final class SimulatedLocalDisk implements LocalDisk {
   private static final String NAME = "a temporary file";
 
   private final World world;
+  private final Machine machine;
   private final DiskHealth health;
   private final List<Content> open = new ArrayList<>();
   private final Set<Content> reread = new HashSet<>();
   private long maxHeapBytes = Long.MAX_VALUE;
 
-  SimulatedLocalDisk(World world, DiskHealth health) {
+  SimulatedLocalDisk(World world, Machine machine) {
     this.world = world;
-    this.health = health;
+    this.machine = machine;
+    health = machine.disk().health();
   }
 
   public int openFiles() {
@@ -46,7 +48,12 @@ public final class SimulatedLocalDisk implements LocalDisk {
   /** A full disk is found by writing to it. */
   @Override
   public long freeBytes() {
-    return Long.MAX_VALUE;
+    return health.freeBytes;
+  }
+
+  @Override
+  public long machine() {
+    return machine.id;
   }
 
   /** From now on new files keep nothing on the heap, as on a worker that is short of memory. */

@@ -47,7 +47,7 @@ public final class SimulatedProcess implements Scheduler {
     this.port = port;
     this.world = world;
     this.machine = machine;
-    localDisk = new SimulatedLocalDisk(world, machine.disk().health());
+    localDisk = new SimulatedLocalDisk(world, machine);
     network = new SimulatedNetwork(world, this);
     countedUntil = world.eventQueue().now();
   }

@@ -103,6 +103,8 @@ class CopiedClusterTest extends ServingCluster {
     Runnable backup = cluster.ensemble().setAside();
     cluster.machines().forEach(cluster::start);
     assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
+    // Workers save what they have seen once a second.
+    world.eventQueue().runFor(2 * SECOND);
     var _ = stop();
     backup.run();
     cluster.ensemble().metadata().remove(KnownDisks.KEY);

@@ -24,6 +24,7 @@ import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
 import tessera.core.spi.MetadataStore;
+import tessera.core.store.Holders;
 import tessera.core.store.ReadRelay;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
@@ -64,6 +65,8 @@ public final class ControllerNode {
   final Controllers controllers;
   final ProcessPool drivers;
   final JarStore jars;
+  final ControllerDisk disk;
+  final Holders holders;
   final QuorumParticipant quorumParticipant;
 
   private final LogFile log;
@@ -107,13 +110,32 @@ public final class ControllerNode {
 
     drivers = new ProcessPool(launcher, Optional.of(DriverMessage.OPTIONS), IDLE_DRIVERS);
     sidecars = new Sidecars(launcher);
+    disk = new ControllerDisk(environment, settings, peers.requests, this::reportDisk);
     controllers = new Controllers(this, quorumParticipant);
+    holders = new Holders(failureDetector, controllers::disks);
     jars = new JarStore(environment, settings.stateDirectory(), peers.requests, this::holdersOf);
   }
 
   private List<String> holdersOf(String digest) {
     List<String> keepers = leader == null ? List.of() : leader.formerJars.keepers();
     return Stream.concat(controllers.holdersOf(digest, 0).stream(), keepers.stream()).toList();
+  }
+
+  private void reportDisk() {
+    if (leader != null) {
+      leader.heard(disk.report());
+    } else {
+      controllers.sendNow(disk.report());
+    }
+  }
+
+  /** Sends a leader's directive to a controller's disk, which may be its own. */
+  void direct(Member holder, Message.Directive directive) {
+    if (holder.address().equals(environment.network().address())) {
+      disk.follow(directive);
+    } else {
+      peers.send(holder.address(), directive);
+    }
   }
 
   private boolean isJob(String name) {
@@ -206,6 +228,10 @@ public final class ControllerNode {
     Optional<Message.JarsInUse> jarsInUse = Optional.ofNullable(leader).flatMap(Leader::jarsInUse);
     jarsInUse.ifPresent(jars::follow);
     jars.tick();
+    disk.tick();
+    if (leader != null) {
+      reportDisk();
+    }
     controllers.tick(leader != null, sidecarJobs, jarsInUse);
     sidecarJobs.ifPresent(sidecars::follow);
     sidecars.tick();
@@ -250,6 +276,7 @@ public final class ControllerNode {
         unfitness().isEmpty(),
         Map.of(),
         Optional.empty(),
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -284,7 +311,9 @@ public final class ControllerNode {
       open.admit(from, asker, request, client, admitted -> log.answer(own, admitted));
     } else if (request instanceof Request.Profile own && own.worker().equals(settings.name())) {
       client.accept(Reply.badInput(own.worker() + " is not a worker"));
-    } else if (request instanceof Request.ReadRange read && isWorkerAt(read.onward())) {
+    } else if (request instanceof Request.ReadRange read && isOwn(read)) {
+      disk.serve(from, id, read.direct());
+    } else if (request instanceof Request.ReadRange read && isHolderAt(read.onward())) {
       reads.serve(from, id, read);
     } else if (request instanceof Request.ReadJar read && asker.isNode()) {
       jars.answer(read, client);
@@ -309,8 +338,12 @@ public final class ControllerNode {
     }
   }
 
-  private boolean isWorkerAt(String address) {
-    return failureDetector.workers().stream().anyMatch(each -> each.address().equals(address));
+  private boolean isOwn(Request.ReadRange read) {
+    return read.onward().isEmpty() || read.onward().equals(environment.network().address());
+  }
+
+  private boolean isHolderAt(String address) {
+    return holders.addresses().containsValue(address);
   }
 
   /** The network would throw at a frame that is too long, and so end this process. */
@@ -364,7 +397,11 @@ public final class ControllerNode {
           controllers.heard(controllerHeartbeat);
           controllerHeartbeat.jarsInUse().ifPresent(jars::follow);
           controllerHeartbeat.sidecars().ifPresent(sidecars::follow);
+          if (leader != null) {
+            controllerHeartbeat.disk().ifPresent(leader::heard);
+          }
         }
+        case Message.Directive directive -> disk.follow(directive);
         case Message.Envelope envelope -> {
           if (leader != null) {
             leader.received(from, envelope);
@@ -374,7 +411,6 @@ public final class ControllerNode {
             Message.Detour _,
             Message.DetourRequest _,
             Message.DetourOffer _,
-            Message.Directive _,
             Message.Directives _,
             Message.ClientReply _,
             Message.HeartbeatProbe _ ->

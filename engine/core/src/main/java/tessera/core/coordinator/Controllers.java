@@ -36,6 +36,7 @@ final class Controllers {
       boolean listed,
       boolean fit,
       Map<String, Long> jars,
+      Optional<Message.DiskReport> disk,
       long tick) {}
 
   private final ControllerNode node;
@@ -44,6 +45,7 @@ final class Controllers {
   private final QuorumParticipant quorumParticipant;
   private final Map<String, Heard> others = new TreeMap<>();
   private List<Object> sentOfJars = List.of();
+  private Optional<Message.ControllerHeartbeat> sent = Optional.empty();
 
   /** Every controller's, this one's included. */
   List<String> addresses;
@@ -88,13 +90,15 @@ final class Controllers {
             fit,
             node.jars.held(),
             sidecars,
-            inUse);
+            inUse,
+            Optional.of(node.disk.report()));
     // A submission may be waiting for news of its jar.
     List<Object> ofJars = List.of(heartbeat.jars(), heartbeat.jarsInUse());
     if (!(listed || voting) || (tick % HEARTBEAT_TICKS != 1 && ofJars.equals(sentOfJars))) {
       return;
     }
     sentOfJars = ofJars;
+    sent = Optional.of(heartbeat);
     for (String address : addresses) {
       if (!address.equals(network.address())) {
         Heard other = others.get(address);
@@ -104,6 +108,23 @@ final class Controllers {
         node.peers.send(address, heartbeat);
       }
     }
+  }
+
+  /** Repeats the last heartbeat to the leader, which is waiting for a copy. */
+  void sendNow(Message.DiskReport report) {
+    for (Heard other : List.copyOf(others.values())) {
+      if (other.controller.leader() && sent.isPresent()) {
+        node.peers.send(other.controller.address(), sent.get().with(report));
+      }
+    }
+  }
+
+  /** The latest report of each one's disk, this one's first. */
+  List<Message.DiskReport> disks() {
+    return Stream.concat(
+            Stream.of(node.disk.identity()),
+            others.values().stream().flatMap(it -> it.disk.stream()))
+        .toList();
   }
 
   void heard(Message.ControllerHeartbeat heartbeat) {
@@ -118,6 +139,7 @@ final class Controllers {
             heartbeat.listed(),
             heartbeat.fit(),
             heartbeat.jars(),
+            heartbeat.disk(),
             tick));
   }
 

@@ -24,6 +24,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardClient;
 import tessera.core.spi.Environment;
+import tessera.core.store.Holders;
 import tessera.core.store.Membership;
 import tessera.core.store.Store;
 import tessera.core.store.StoreCopy;
@@ -94,7 +95,7 @@ final class Leader {
     health = new HealthLedger(failureDetector, clock);
     // Tests make the part size small, so that small segments are copied in parts too.
     int partBytes = Math.max(64, node.shuffleSettings.inFlightBytes());
-    store = new Store(clock, failureDetector, health, term::nextStamp, partBytes);
+    store = new Store(clock, node.holders, health, term::nextStamp, partBytes);
     catalog = new Catalog(term, clock, environment.scheduler(), store);
     requestedStamp = term.nextStamp();
     jobs =
@@ -155,9 +156,7 @@ final class Leader {
           term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class),
           this::recordStoreCopy,
           directories,
-          worker ->
-              node.peers.send(
-                  worker.address(), new Message.HeartbeatProbe(environment.network().address())));
+          this::prompt);
       catalog.inherit();
       jobs.inherit();
       store.inherit(
@@ -168,6 +167,39 @@ final class Leader {
           .filter(job -> job.mayRunAgain() && job.metadata().spec().jarDigest().isPresent())
           .forEach(inheritedWithJars::add);
       retainJars();
+    }
+  }
+
+  /** Has a holder begin its new tasks now. */
+  private void prompt(Member holder) {
+    if (Holders.isController(holder)) {
+      direct(holder);
+    } else {
+      node.peers.send(
+          holder.address(), new Message.HeartbeatProbe(node.environment.network().address()));
+    }
+  }
+
+  /** A controller's disk has no part in jobs, and its heartbeats are not answered. */
+  private void direct(Member disk) {
+    node.direct(
+        disk,
+        new Message.Directive(
+            node.environment.network().address(),
+            term.version(),
+            store.horizon(),
+            /* heartbeatTicks= */ 0,
+            new Message.HeartbeatRoute(disk, 0, /* direct= */ true, List.of(), List.of()),
+            List.of(),
+            store.retentionOn(disk),
+            store.tasksFor(disk),
+            new Processes.Requests(0, List.of(), List.of()),
+            Message.HandOver.PENDING));
+  }
+
+  void heard(Message.DiskReport report) {
+    if (rollbackCheck.halt().isEmpty()) {
+      store.received(report.holder(), report.replicaReports());
     }
   }
 
@@ -187,6 +219,9 @@ final class Leader {
             submissions.hasPinned(version)
                 || jobs.all().stream().anyMatch(job -> job.needsVersion(version)));
     store.tick();
+    if (clock.now() % Ticks.PER_SECOND == 0) {
+      node.holders.controllers().forEach(this::direct);
+    }
     retainJars();
     checkpointJars.tick();
     formerJars.tick(jars::digestsOfJobs, jars::isAllOnEnoughDisks);

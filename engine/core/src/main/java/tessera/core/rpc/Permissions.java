@@ -1,6 +1,7 @@
 package tessera.core.rpc;
 
 import java.util.Optional;
+import java.util.function.Predicate;
 import tessera.api.ServedTable;
 import tessera.api.TableRequest;
 import tessera.protocol.Reply;
@@ -61,14 +62,23 @@ public final class Permissions {
 
   /** Only a served table's requests are understood here. Any other service may change anything. */
   public static boolean onlyReads(Request.Call call) {
-    return call.service().startsWith(ServedTable.serviceName(""))
-        && call.requests().stream().allMatch(Permissions::isRead);
+    return hasOnly(
+        call, each -> each instanceof TableRequest.Get || each instanceof TableRequest.GetStamp);
   }
 
-  private static boolean isRead(byte[] encoded) {
+  /** Whether its answer depends on the tables alone. A stamp names a round, which must be saved. */
+  public static boolean isQuery(Request.Call call) {
+    return call.isQuery() || hasOnly(call, TableRequest.Get.class::isInstance);
+  }
+
+  private static boolean hasOnly(Request.Call call, Predicate<TableRequest> kind) {
+    return call.service().startsWith(ServedTable.serviceName(""))
+        && call.requests().stream().allMatch(each -> is(each, kind));
+  }
+
+  private static boolean is(byte[] encoded, Predicate<TableRequest> kind) {
     try {
-      TableRequest request = TableRequest.CODEC.decode(encoded);
-      return request instanceof TableRequest.Get || request instanceof TableRequest.GetStamp;
+      return kind.test(TableRequest.CODEC.decode(encoded));
     } catch (RuntimeException _) {
       return false;
     }

@@ -11,6 +11,11 @@ public interface LocalDisk {
 
   long freeBytes();
 
+  /** Equal for all processes on one machine, in containers too. 0 if that cannot be told. */
+  default long machine() {
+    return 0;
+  }
+
   /** How much of the heap is certainly free now, and so could spare the disk. */
   default long spareHeapBytes() {
     return 0;

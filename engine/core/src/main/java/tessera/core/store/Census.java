@@ -49,16 +49,22 @@ final class Census {
       live.put(worker.name(), worker);
       disks.put(worker.name(), diskOf(store, worker));
     }
-    for (Member controller : store.controllerDisks.get()) {
+    for (Member controller : store.holders.controllers()) {
       live.put(controller.name(), controller);
-      disks.put(controller.name(), Disk.CONTROLLER);
+      disks.put(
+          controller.name(),
+          new Disk(Disks.Kind.CONTROLLER, stateOf(store, controller), Departure.NONE, false));
     }
     return new Disks(
-        disks, store.membership.copies(), store.membership.copies(), store.standIns.get().size());
+        disks, store.membership.copies(), store.membership.copies(), store.standIns().size());
+  }
+
+  private static Disks.State stateOf(Store store, Member holder) {
+    return store.canHold(holder) ? Disks.State.READABLE : Disks.State.UNREADABLE;
   }
 
   private static Disk diskOf(Store store, Member worker) {
-    var state = store.canHold(worker) ? Disks.State.READABLE : Disks.State.UNREADABLE;
+    Disks.State state = stateOf(store, worker);
     if (!store.health.isLeaving(worker)) {
       return new Disk(Disks.Kind.WORKER, state, Departure.NONE, false);
     }

@@ -63,6 +63,9 @@ final class CopyScheduler {
 
   private static final int MAX_DOUBLINGS = 5;
 
+  /** The doubt about a controller, which gets a copy only if all the workers are too few. */
+  private static final int LAST_RESORT = 1 << 20;
+
   /**
    * A worker has a queue for each kind, so that clients wait for no repair, nor that for a backup.
    * It has those for each {@linkplain FileCopier.Task#storage storage}, so that one which is silent
@@ -73,6 +76,7 @@ final class CopyScheduler {
     /** A repair that must end within the grace of a worker that has given notice. */
     HAND_OVER("hand-over", 16, Ticks.PER_SECOND),
     REPAIR("replicate", 16, 10 * Ticks.PER_SECOND),
+    SPARE("spare", 2, 60 * Ticks.PER_SECOND),
     TRANSFER("transfer", 4, 2 * Ticks.PER_SECOND),
     /** A transfer to a store, for which clients of a serving job wait. */
     CONFIRMATION("confirm", 4, Ticks.PER_SECOND),
@@ -157,7 +161,7 @@ final class CopyScheduler {
     for (Member worker : List.copyOf(queues.keySet())) {
       queuesOf(worker).values().removeIf(queue -> queue.tasks.isEmpty() && !isShunned(queue));
       List<Queue> its = List.copyOf(queuesOf(worker).values());
-      if (store.failureDetector.isAlive(worker)) {
+      if (store.holders.isAlive(worker)) {
         its.forEach(queue -> endIfHung(worker, queue));
       } else {
         queues.remove(worker);
@@ -225,7 +229,7 @@ final class CopyScheduler {
     long id = store.nextStamp();
     ReplicaTask message = new ReplicaTask(id, Wire.encode(FileCopier.Task.class, work));
     queue.tasks.put(id, new Task(message, bytes, done, lost));
-    if (kind == Kind.CONFIRMATION) {
+    if (kind == Kind.CONFIRMATION || kind == Kind.TOP_UP) {
       store.askForHeartbeat.accept(worker);
     }
     return () -> queue.tasks.remove(id);
@@ -334,6 +338,18 @@ final class CopyScheduler {
       }
     }
 
+    /** These workers, and so many of the controllers that could stand in for others. */
+    List<Member> withStandIns(List<Member> workers, int standIns) {
+      return standIns == 0
+          ? workers
+          : Stream.concat(
+                  workers.stream(),
+                  bestFirst(store.standIns()).stream()
+                      .sorted(Comparator.comparingInt(this::doubt))
+                      .limit(standIns))
+              .toList();
+    }
+
     /**
      * The targets that put one copy on a worker that stays, and send the least over the network.
      */
@@ -371,7 +387,8 @@ final class CopyScheduler {
     }
 
     private int doubt(Member worker) {
-      return 2 * failures.getOrDefault(worker, 0)
+      return (Holders.isController(worker) ? LAST_RESORT : 0)
+          + 2 * failures.getOrDefault(worker, 0)
           + (isShunned(queueOf(worker, queueKey)) ? 4 : 0)
           + (store.health.shouldStorageAvoid(worker) ? 1 : 0)
           + (store.health.isLeaving(worker) ? 2 : 0);
@@ -397,7 +414,7 @@ final class CopyScheduler {
                             each -> !targets.contains(each) && !isShunned(queueOf(each, queueKey)))
                 ? List.copyOf(unanswered)
                 : List.of();
-        case REPAIR, TRANSFER, INSPECTION -> List.of();
+        case REPAIR, SPARE, TRANSFER, INSPECTION -> List.of();
       };
     }
 
@@ -408,8 +425,8 @@ final class CopyScheduler {
 
     private boolean hasAlternativeTo(List<Member> late) {
       int worst = late.stream().mapToInt(this::doubt).max().orElseThrow();
-      return store.staying().stream()
-          .anyMatch(each -> !targets.contains(each) && doubt(each) <= worst + 1);
+      return (late.stream().allMatch(Holders::isController) ? store.standIns() : store.staying())
+          .stream().anyMatch(each -> !targets.contains(each) && doubt(each) <= worst + 1);
     }
 
     private void blame(Member target) {
@@ -514,7 +531,7 @@ final class CopyScheduler {
       Set<String> involved = new HashSet<>(targets.stream().map(Member::name).toList());
       sources.forEach(source -> involved.addAll(source.file().holders()));
       Map<String, String> addresses = new TreeMap<>();
-      store.failureDetector.workers().stream()
+      store.holders.live().stream()
           .filter(worker -> involved.contains(worker.name()))
           .forEach(worker -> addresses.put(worker.name(), worker.address()));
       FileCopier.Task work =
@@ -526,7 +543,7 @@ final class CopyScheduler {
               addresses,
               // A worker may be writing to many storages at once.
               to.isShared() ? partBytes / 4 : partBytes,
-              kind != Kind.REPAIR && kind != Kind.TRANSFER,
+              kind != Kind.REPAIR && kind != Kind.SPARE && kind != Kind.TRANSFER,
               kind.lane);
       restarted.clear();
       targets.forEach(target -> assign(target, work));
@@ -568,8 +585,8 @@ final class CopyScheduler {
       }
       if (report.outcome() == Outcome.UNREADABLE) {
         failedReads++;
-      } else if (!kind.isTransfer()) {
-        // A transfer's failure may be that of the shared storage.
+      } else if (!kind.isTransfer() && kind != Kind.SPARE) {
+        // A transfer's failure may be that of the shared storage, and a spare copy needs more room.
         store.health.copyFailed(target);
         failedWrites++;
       }

@@ -35,7 +35,7 @@ import tessera.protocol.Volumes;
  *
  * <ul>
  *   <li>the files of the recorded manifest, of those that are being recorded, and of pinned ones;
- *   <li>the copies that {@link Repair} or a {@link TopUp} is making;
+ *   <li>the copies that {@link Repair}, {@link SpareCopies} or a {@link TopUp} is making;
  *   <li>all files from the stamp of a write that is under way.
  * </ul>
  *
@@ -80,6 +80,7 @@ public final class Dataset {
   }
 
   final Repair repair;
+  final SpareCopies spareCopies;
 
   /** The newest last. Only what never changes has several, each in another store. */
   final List<StoreCopy> storeCopies = new ArrayList<>();
@@ -112,6 +113,7 @@ public final class Dataset {
     this.store = store;
     this.id = id;
     repair = new Repair(store, this);
+    spareCopies = new SpareCopies(store, this);
   }
 
   public long id() {
@@ -451,6 +453,27 @@ public final class Dataset {
     return owner.filter(each -> each.content() == Safety.Content.RECOMPUTABLE).isPresent();
   }
 
+  /** The address of each process that is alive and may hold its files, by name. */
+  public Map<String, String> liveHolders() {
+    return store.holders.addresses();
+  }
+
+  /** Whether a controller takes a copy of each new file, so that few should be written. */
+  public boolean needsStandIns() {
+    return safety().standInsNeeded() > 0;
+  }
+
+  /** Why there are not {@linkplain Safety#hasEnoughDisks enough disks}, and what would help. */
+  public String describeLackOfDisks() {
+    return "too few workers can take its %d copies%s"
+        .formatted(safety().needed(), store.describeAwaited());
+  }
+
+  /** Whether some worker says that it cannot use its disk. */
+  public boolean anyDiskFails() {
+    return store.failureDetector.heartbeats().stream().anyMatch(it -> !it.diskProblem().isEmpty());
+  }
+
   /** The workers that hold a file which is being kept. */
   public List<String> holdersOf(SavedFileName file) {
     return index().holders.getOrDefault(file, List.of());
@@ -464,6 +487,7 @@ public final class Dataset {
   public Message.Retention retentionOn(String holder) {
     List<SavedFileName> keep = new ArrayList<>(neededFrom(holder));
     keep.addAll(repair.unfinishedOn(holder));
+    keep.addAll(spareCopies.unfinishedOn(holder));
     topUp.ifPresent(each -> keep.addAll(each.unfinishedOn(holder)));
     return new Message.Retention(id, deletableBefore, keep);
   }

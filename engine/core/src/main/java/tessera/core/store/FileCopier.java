@@ -29,7 +29,7 @@ import tessera.protocol.Wire;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * A worker's part in repairs: it copies checkpoint files to its own disk, and checks those that it
+ * A holder's part in repairs: it copies checkpoint files to its own disk, and checks those that it
  * has. It also copies files into and out of backups. It does few tasks at a time, and each holds a
  * bounded part of one segment in memory. Runs on the event loop.
  */
@@ -144,6 +144,7 @@ public final class FileCopier {
   private final WorkerStore store;
   private final String self;
   private final Scope scope;
+
   private final Runnable heartbeat;
   private final Map<Lane, TaskQueue> queues = new HashMap<>();
 
@@ -209,7 +210,7 @@ public final class FileCopier {
       scope.post(
           report -> {
             reports.put(id, report);
-            if (task instanceof Copy copy && copy.urgent && copy.to.isShared()) {
+            if (task instanceof Copy copy && (copy.urgent || reports.size() == wanted.size())) {
               heartbeat.run();
             }
           },
@@ -249,6 +250,9 @@ public final class FileCopier {
     }
     // A shared directory must exist, or a path that is not shared would silently take the file.
     if (!work.to.isShared()) {
+      if (Holders.isController(self) || work.lane.equals(CopyScheduler.Kind.SPARE.lane)) {
+        store.requireRoomFor(work.sources.stream().mapToLong(Source::bytes).sum());
+      }
       to.files().makeDirectory(to.location());
     } else if (to.mayLackItsMount()) {
       throw new IOException(

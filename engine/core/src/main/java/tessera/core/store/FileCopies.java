@@ -71,6 +71,12 @@ record FileCopies(SavedFile file, List<Copy> copies, boolean isNew, Shared share
     return count(copy -> copy.isReadable() && !copy.disk.drained());
   }
 
+  /** The same, without a controller's. */
+  int soundOnWorkers() {
+    return count(
+        copy -> copy.isReadable() && !copy.disk.drained() && copy.disk.kind() == Disks.Kind.WORKER);
+  }
+
   /** The readable ones that will be left once the workers that have given notice are gone too. */
   int remaining() {
     return count(copy -> copy.isReadable() && !copy.disk.isLeaving());

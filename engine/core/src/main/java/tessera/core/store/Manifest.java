@@ -136,6 +136,11 @@ public record Manifest(
    * @param segments where each segment of the source that was still in use now lies
    */
   public record Relocation(SavedFile file, Map<Segment, Segment> segments) {
+    /** The file stays where it is, and only these of its holders keep their copies. */
+    static Relocation keepingOnly(SavedFile file, List<String> holders) {
+      return new Relocation(new SavedFile(file.name, holders, 0, file.bytes), Map.of());
+    }
+
     /** Concatenates the segments in a new file, of which each holder has a full copy. */
     public static Relocation of(List<Segment> live, SavedFileName name, List<String> holders) {
       Map<Segment, Segment> moved = new HashMap<>();
@@ -222,10 +227,15 @@ public record Manifest(
   /** The same checkpoint, with some of its files replaced. */
   public Manifest relocated(List<Relocation> relocations) {
     Map<Segment, Segment> moved = new HashMap<>();
-    List<SavedFile> all = new ArrayList<>(files);
+    Map<SavedFileName, SavedFile> all = new LinkedHashMap<>();
+    files.forEach(file -> all.put(file.name, file));
     for (Relocation relocation : relocations) {
       moved.putAll(relocation.segments);
-      all.add(relocation.file);
+      if (relocation.segments.isEmpty()) {
+        all.replace(relocation.file.name, relocation.file);
+      } else {
+        all.putIfAbsent(relocation.file.name, relocation.file);
+      }
     }
     List<Chain> next = new ArrayList<>();
     for (Chain chain : chains) {
@@ -233,7 +243,7 @@ public record Manifest(
           chain.segments.stream().map(each -> moved.getOrDefault(each, each)).toList();
       next.add(new Chain(chain.table, chain.partition, chain.lasting, segments));
     }
-    return new Manifest(id, round, history, neededBy(next, all), next, bytes);
+    return new Manifest(id, round, history, neededBy(next, List.copyOf(all.values())), next, bytes);
   }
 
   /** The same checkpoint, with those segments in shared storage for which a place is given. */

@@ -32,10 +32,7 @@ public final class ReadRelay {
       return;
     }
     open++;
-    requests.askForPayload(
-        read.onward(),
-        new Request.ReadRange("", read.dataset(), read.file(), read.offset(), read.length()),
-        answer.andThen((_, _) -> open--));
+    requests.askForPayload(read.onward(), read.direct(), answer.andThen((_, _) -> open--));
   }
 
   static BiConsumer<Reply, Payload> answering(Connection asker, long id) {

@@ -141,6 +141,11 @@ final class Repair {
     };
   }
 
+  /** Whether the last review found no file degraded. */
+  boolean isIdle() {
+    return dueTicks.isEmpty();
+  }
+
   boolean isRescuing() {
     return rescues.stream().map(copies::get).anyMatch(copy -> copy != null && !copy.isWaiting());
   }
@@ -178,7 +183,7 @@ final class Repair {
   /** Applies to the files that are degraded now. */
   void stopWaiting(List<SegmentSearch.BadCopy> bad) {
     for (SegmentSearch.BadCopy copy : bad) {
-      store.failureDetector.workers().stream()
+      store.holders.live().stream()
           .filter(each -> each.name().equals(copy.holder()))
           .forEach(member -> conditions.put(new Replica(member, copy.file()), Condition.BAD));
     }
@@ -223,6 +228,12 @@ final class Repair {
     }
 
     void run() {
+      List<Manifest.Relocation> trimmed = SpareCopies.withoutLeavers(manifest, census);
+      if (!trimmed.isEmpty()) {
+        owner.relocate(trimmed);
+        changed = true;
+        return;
+      }
       List<SavedFile> due = dueFiles();
       Set<SavedFileName> dueNames = namesOf(due);
       for (SavedFileName source : List.copyOf(copies.keySet())) {
@@ -236,8 +247,7 @@ final class Repair {
       missingShared.removeIf(file -> !dataset.keeps(file));
       conditions
           .keySet()
-          .removeIf(
-              each -> !dataset.keeps(each.file) || !store.failureDetector.isAlive(each.holder));
+          .removeIf(each -> !dataset.keeps(each.file) || !store.holders.isAlive(each.holder));
       stripeSums.keySet().retainAll(conditions.keySet());
       recheckTicks.keySet().retainAll(conditions.keySet());
       List<Manifest.Relocation> finished = new ArrayList<>();
@@ -292,7 +302,21 @@ final class Repair {
     private boolean lacksCopies(SavedFile file) {
       return isOnDrainedWorker(file)
           || (file.isShared() && inStore(file).isPresent())
-          || (!file.holders().isEmpty() && census.of(file).sound() < possibleCopies);
+          || (!file.holders().isEmpty() && census.of(file).soundOnWorkers() < possibleCopies)
+          || (!file.isShared() && hasWrongStandIns(file));
+    }
+
+    /**
+     * Whether a controller has a copy that a worker could take, or should be given one. An absent
+     * worker's files are too many for that, so its copies count until another worker comes.
+     */
+    private boolean hasWrongStandIns(SavedFile file) {
+      boolean isOnController = file.holders().stream().anyMatch(Holders::isController);
+      if (safety.standInsNeeded() == 0) {
+        return isOnController;
+      }
+      int copies = isOnController ? census.of(file).readable() : census.of(file).notBad();
+      return copies < safety.needed() && safety.hasEnoughDisks();
     }
 
     /** A running batch job soon saves again without the leavers, so it needs only one copy left. */
@@ -356,8 +380,10 @@ final class Repair {
       int leastRemaining = handsOver || isRescue ? remaining + 1 : Math.min(remaining, 1);
       int leastSpread = lacksCopies(file) || handsOver ? 0 : spreadOf(census.liveHolders(file)) + 1;
       copy.advance(
-          isRescue ? copy.cheapestRescue(candidates, possibleCopies) : candidates,
-          possibleCopies,
+          copy.withStandIns(
+              isRescue ? copy.cheapestRescue(candidates, possibleCopies) : candidates,
+              safety.standInsNeeded()),
+          possibleCopies + safety.standInsNeeded(),
           targets ->
               safety.mayMoveTo(census.of(file), targets)
                   && spreadOf(targets) >= leastSpread

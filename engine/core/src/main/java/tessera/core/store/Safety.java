@@ -102,6 +102,11 @@ public final class Safety {
     return workers;
   }
 
+  /** How many copies of a new file must go to controllers, for want of workers. */
+  int standInsNeeded() {
+    return data.content == Content.UPDATES ? Math.max(0, required - workers) : 0;
+  }
+
   /** Even after a drain, a file has a copy on each of its job's workers. */
   private int least() {
     return Math.max(data.hadAllCopies ? 2 : 1, Math.min(ReplicaSet.COPIES, data.writers.size()));

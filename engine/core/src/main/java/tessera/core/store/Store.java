@@ -19,7 +19,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.spi.RecordGate;
@@ -54,6 +53,7 @@ public final class Store {
 
   final TickClock clock;
   final FailureDetector failureDetector;
+  final Holders holders;
   final HealthLedger health;
   final CopyScheduler scheduler;
   final Membership membership = new Membership();
@@ -62,12 +62,6 @@ public final class Store {
   RecordGate gate = RecordGate.OPEN;
   Optional<StoreDirectories> directories = Optional.empty();
   Consumer<Member> askForHeartbeat = _ -> {};
-
-  /** The live controllers that can hold files, under the names that manifests give them. */
-  Supplier<List<Member>> controllerDisks = List::of;
-
-  /** Those of them that may take a new copy. */
-  Supplier<List<Member>> standIns = List::of;
 
   /** By the location of their store. */
   final Map<String, StoreProbe> probes = new TreeMap<>();
@@ -85,6 +79,7 @@ public final class Store {
   private Consumer<Membership.Recorded> recordMembership = _ -> {};
   private Optional<Membership.Recorded> recordedMembership = Optional.empty();
   private final long begunTick;
+  private List<Member> lastWorkers = List.of();
   private long joinedOrLeftTick;
   private long horizon;
   private int fork;
@@ -97,13 +92,10 @@ public final class Store {
    * @param partBytes how much of a segment a worker may hold in memory. A longer one is read twice
    */
   public Store(
-      TickClock clock,
-      FailureDetector failureDetector,
-      HealthLedger health,
-      LongSupplier stamps,
-      int partBytes) {
+      TickClock clock, Holders holders, HealthLedger health, LongSupplier stamps, int partBytes) {
     this.clock = clock;
-    this.failureDetector = failureDetector;
+    this.holders = holders;
+    failureDetector = holders.workers;
     this.health = health;
     this.stamps = stamps;
     scheduler = new CopyScheduler(this, partBytes);
@@ -213,13 +205,14 @@ public final class Store {
     recordMembershipIfDue();
     if (clock.now() % Ticks.PER_SECOND == 0) {
       followWorkers();
-      unreadableDisks.removeIf(worker -> !failureDetector.isAlive(worker));
+      unreadableDisks.removeIf(holder -> !holders.isAlive(holder));
       scheduler.tick();
     }
     if (datasets.values().removeIf(Dataset::isUnused)) {
       horizon = nextStamp();
     }
     List.copyOf(datasets.values()).forEach(dataset -> dataset.repair.tick());
+    List.copyOf(datasets.values()).forEach(dataset -> dataset.spareCopies.tick());
     List.copyOf(datasets.values()).forEach(dataset -> dataset.storeCopies.forEach(StoreCopy::tick));
     probes.values().forEach(StoreProbe::tick);
   }
@@ -300,7 +293,7 @@ public final class Store {
 
   /** Has a holder verify its copy, which is then repaired if it is indeed missing or damaged. */
   public void suspect(String address, SavedFileName file) {
-    for (Member holder : failureDetector.workers()) {
+    for (Member holder : holders.live()) {
       if (holder.address().equals(address)) {
         datasets.values().stream()
             .filter(dataset -> dataset.neededFrom(holder.name()).contains(file))
@@ -379,12 +372,12 @@ public final class Store {
   }
 
   private void followWorkers() {
-    List<Member> live = failureDetector.workers();
-    if (!firstSeen.keySet().equals(Set.copyOf(live))) {
+    if (!lastWorkers.equals(failureDetector.workers())) {
       joinedOrLeftTick = clock.now();
-      firstSeen.keySet().removeIf(worker -> !failureDetector.isAlive(worker));
-      live.forEach(worker -> firstSeen.computeIfAbsent(worker, _ -> nextStamp()));
+      lastWorkers = failureDetector.workers();
     }
+    firstSeen.keySet().removeIf(holder -> !holders.isAlive(holder));
+    holders.live().forEach(holder -> firstSeen.computeIfAbsent(holder, _ -> nextStamp()));
     if (clock.now() % SCRUB_TICKS == 0) {
       firstSeen.replaceAll((_, _) -> nextStamp());
       datasets.values().forEach(dataset -> dataset.repair.forgetIntactCopies());
@@ -397,7 +390,7 @@ public final class Store {
 
   /** Whether new copies may go to the worker. */
   boolean isStaying(Member worker) {
-    return failureDetector.isAlive(worker) && !health.isDrained(worker);
+    return holders.isAlive(worker) && !health.isDrained(worker);
   }
 
   /** Whether a new copy on the worker's disk would count. */
@@ -408,6 +401,21 @@ public final class Store {
   /** Whether a new copy is likely to reach the worker's disk. */
   boolean isGoodTarget(Member worker) {
     return !health.shouldStorageAvoid(worker);
+  }
+
+  /** The controllers that could take a copy beside the workers, if those are too few. */
+  List<Member> standIns() {
+    List<Member> staying = staying();
+    return staying.size() >= ReplicaSet.COPIES
+        ? List.of()
+        : holders.standInsBeside(staying).stream().filter(this::canHold).toList();
+  }
+
+  String describeAwaited() {
+    List<String> absent = membership.absent();
+    return absent.isEmpty()
+        ? ""
+        : "; waiting for " + String.join(", ", absent) + " to return, or to stay away";
   }
 
   boolean isStartingUp() {
@@ -421,7 +429,7 @@ public final class Store {
   /** Whether the same workers have been alive for so long that no others are to be expected. */
   boolean isMembershipStable() {
     return clock.now() - joinedOrLeftTick >= GRACE_TICKS
-        && firstSeen.size() == failureDetector.workers().size();
+        && lastWorkers.size() == failureDetector.workers().size();
   }
 
   /** A new leader first lets the jobs recover, unless a leaver is waiting for the result. */

@@ -18,7 +18,8 @@ import tessera.protocol.SavedFileName;
  * Gives files that a job has just written the copies that {@link Safety} asks for, before any
  * manifest that names them is recorded. A job's executors write only to each other's disks. That is
  * too few if it runs on one or two workers of a larger cluster, or if their disks fail. Such files
- * are copied as in a repair, to any workers. Runs on the event loop.
+ * are copied as in a repair, to any workers, or for want of those to a controller. Runs on the
+ * event loop.
  */
 public final class TopUp {
   private static final int READ_ATTEMPTS = 2;
@@ -56,9 +57,9 @@ public final class TopUp {
     Safety safety = census.safety;
     for (SavedFile file : files) {
       if (!safety.mayRecord(census.of(file)) || needsRescue(census.of(file), safety)) {
-        copies
-            .computeIfAbsent(file, this::newCopy)
-            .advance(store.staying(), safety.needed(), safety::mayWriteTo);
+        Copy copy = copies.computeIfAbsent(file, this::newCopy);
+        List<Member> candidates = copy.withStandIns(store.staying(), safety.standInsNeeded());
+        copy.advance(candidates, safety.needed(), safety::mayWriteTo);
       } else if (copies.containsKey(file)) {
         copies.remove(file).abandon();
       }
@@ -81,6 +82,11 @@ public final class TopUp {
     return copies.values().stream().anyMatch(copy -> copy.failedReads() >= READ_ATTEMPTS);
   }
 
+  /** Whether some file has no disks to go to, or one has refused it. */
+  public boolean isRefused() {
+    return copies.values().stream().anyMatch(copy -> copy.isWaiting() || copy.failedWrites() > 0);
+  }
+
   /** Whether disks have refused some file again and again, for minutes, and still do. */
   public boolean lacksDisks() {
     return lacksDisks;
@@ -88,8 +94,10 @@ public final class TopUp {
 
   /** Why it is delayed, if it is. */
   public Optional<String> problem() {
-    if (!problem.isEmpty() || store.clock.now() - begunTick < REPORTED_DELAY_TICKS) {
-      return Optional.of(problem).filter(each -> !each.isEmpty());
+    if (!problem.isEmpty()) {
+      return Optional.of(problem + (dataset.needsStandIns() ? store.describeAwaited() : ""));
+    } else if (store.clock.now() - begunTick < REPORTED_DELAY_TICKS) {
+      return Optional.empty();
     }
     String slow =
         copies.values().stream()
@@ -98,16 +106,7 @@ public final class TopUp {
             .distinct()
             .collect(Collectors.joining(", "));
     return Optional.of(
-        slow.isEmpty()
-            ? "too few workers can take its " + dataset.safety().needed() + " copies" + awaited()
-            : slow + " is slow to write a copy");
-  }
-
-  private String awaited() {
-    List<String> absent = store.membership.absent();
-    return absent.isEmpty()
-        ? ""
-        : "; waiting for " + String.join(", ", absent) + " to return, or to stay away";
+        slow.isEmpty() ? dataset.describeLackOfDisks() : slow + " is slow to write a copy");
   }
 
   /**

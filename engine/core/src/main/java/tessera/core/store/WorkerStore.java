@@ -23,6 +23,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.rpc.RequestClient;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
+import tessera.core.spi.LocalDisk;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.core.task.Ticks;
@@ -37,9 +38,9 @@ import tessera.protocol.spi.Network.Connection;
 import tessera.protocol.spi.Scheduler;
 
 /**
- * The checkpoint files on one worker's disk. It serves reads of them, during and between epochs,
- * and deletes those that the leader no longer needs (a <em>sweep</em>). A sweep also finds files
- * that are gone, and a disk that has failed or hangs. Runs on the event loop.
+ * The checkpoint files on one worker's disk, or on a controller's. It serves reads of them, during
+ * and between epochs, and deletes those that the leader no longer needs (a <em>sweep</em>). A sweep
+ * also finds files that are gone, and a disk that has failed or hangs. Runs on the event loop.
  */
 public final class WorkerStore {
   /** Within the state directory. */
@@ -58,12 +59,15 @@ public final class WorkerStore {
 
   private static final int TICKS_BETWEEN_PROBES = Ticks.PER_SECOND;
 
+  private static final long RESERVED_BYTES = 256 << 20;
+
   /** The answer to a {@link Request.ReadRange}. */
   record Fetched(Reply reply, Payload bytes) {}
 
   private record Kept(long dataset, SavedFileName file) {}
 
   private final FileStore files;
+  private final LocalDisk disk;
   private final String root;
   private final Scope scope;
   private final TaskQueue reads;
@@ -88,6 +92,7 @@ public final class WorkerStore {
 
   public WorkerStore(Environment environment, RequestClient requests, String stateDirectory) {
     files = environment.files();
+    disk = environment.disk();
     scheduler = environment.scheduler();
     root = stateDirectory + "/" + DIRECTORY;
     scope = new Scope(scheduler, failure -> LOG.warn("{}: {}", root, failure.message()));
@@ -194,6 +199,21 @@ public final class WorkerStore {
     return readProblem().isEmpty()
         ? missing
         : List.of(new ReplicaReport(0, ReplicaReport.Outcome.DISK_UNREADABLE, ""));
+  }
+
+  /**
+   * On a task, before a copy that must not crowd out what the disk is there for. Throws unless as
+   * much would stay free as saved files then take, and {@link #RESERVED_BYTES} at least.
+   */
+  void requireRoomFor(long bytes) throws IOException {
+    long held = bytes;
+    for (FileStore.Entry dataset : files.list(root)) {
+      held += files.list(dataset.location()).stream().mapToLong(FileStore.Entry::bytes).sum();
+    }
+    long reserved = Math.max(RESERVED_BYTES, held);
+    if (disk.freeBytes() - bytes < reserved) {
+      throw new IOException("it keeps %d MiB of its disk free".formatted(reserved >> 20));
+    }
   }
 
   public DatasetDirectory onDisk(long job) {

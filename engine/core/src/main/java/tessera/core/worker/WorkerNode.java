@@ -116,7 +116,8 @@ public final class WorkerNode {
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
             store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem(),
             notice.graceMillis(),
-            heartbeats.leaderlessMillis()));
+            heartbeats.leaderlessMillis(),
+            environment.disk().machine()));
   }
 
   private void directed(Message.Directive directive) {

@@ -82,7 +82,8 @@ class BrokenPathsTest {
             List.of(),
             "",
             Optional.empty(),
-            Map.of()));
+            Map.of(),
+            /* machine= */ 0));
   }
 
   private List<Member> culprits() {

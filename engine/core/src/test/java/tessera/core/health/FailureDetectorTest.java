@@ -84,7 +84,8 @@ class FailureDetectorTest {
         List.of(),
         "",
         Optional.empty(),
-        Map.of());
+        Map.of(),
+        /* machine= */ 0);
   }
 
   private static List<Member> workers(int count) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import tessera.core.store.Holders;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
@@ -52,7 +53,12 @@ public final class FakeCluster {
   /** A store on these workers, all alive. */
   public Store storeOn(List<String> names) {
     names.forEach(name -> report(worker(name), Health.UNKNOWN, false, 0));
-    return new Store(clock, failureDetector, ledger, new AtomicLong()::incrementAndGet, 64);
+    return new Store(
+        clock,
+        new Holders(failureDetector, List::of),
+        ledger,
+        new AtomicLong()::incrementAndGet,
+        64);
   }
 
   JobHealth newJob(boolean serves) {
@@ -107,6 +113,7 @@ public final class FakeCluster {
             List.of(),
             "",
             Optional.empty(),
-            Map.of()));
+            Map.of(),
+            /* machine= */ 0));
   }
 }

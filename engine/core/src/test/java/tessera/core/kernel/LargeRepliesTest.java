@@ -32,7 +32,7 @@ class LargeRepliesTest {
                   Partitioner.hash(),
                   (_, sizes) -> sizes.stream().map(size -> new byte[size << 20]).toList()));
 
-  private final CallQueue calls = new CallQueue();
+  private final CallQueue calls = new CallQueue(() -> true);
   private final List<Class<?>> answers = new ArrayList<>();
 
   @Test

@@ -102,6 +102,11 @@ public final class UnlinkedFiles implements LocalDisk {
   }
 
   @Override
+  public long machine() {
+    return BootId.VALUE;
+  }
+
+  @Override
   public long spareHeapBytes() {
     Runtime jvm = Runtime.getRuntime();
     return jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory();

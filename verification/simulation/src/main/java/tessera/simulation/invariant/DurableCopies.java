@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.zip.CRC32C;
+import tessera.core.store.Holders;
 import tessera.core.store.Manifest;
 import tessera.core.store.StoreLayout;
 import tessera.protocol.JobSpec;
@@ -48,9 +49,12 @@ final class DurableCopies implements Observer {
   }
 
   String holderOf(Machine machine, Disk disk) {
-    return disk.equals(machine.disk()) && cluster.isWorker(machine)
-        ? cluster.nameOf(machine)
-        : STORE;
+    if (!disk.equals(machine.disk())) {
+      return STORE;
+    } else if (cluster.controllers().contains(machine)) {
+      return Holders.nameOfDisk(machine.name());
+    }
+    return cluster.isWorker(machine) ? cluster.nameOf(machine) : STORE;
   }
 
   boolean wasCommitted(Place place) {

@@ -32,12 +32,11 @@ public final class OldCheckpointFilesAreRemoved extends Invariant {
     world.shared().filesUnder(World.SHARED).stream()
         .filter(file -> file.contains("/_staging"))
         .forEach(files::add);
-    for (Machine worker : cluster.workers()) {
-      if (worker.process().isPresent()) {
-        worker
-            .disk()
+    for (Machine node : cluster.machines()) {
+      if (node.process().isPresent()) {
+        node.disk()
             .filesUnder(Cluster.STATE + "/checkpoint-files")
-            .forEach(file -> files.add(worker + ":" + file));
+            .forEach(file -> files.add(node + ":" + file));
       }
     }
     return files;

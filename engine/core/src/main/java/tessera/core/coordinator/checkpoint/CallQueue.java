@@ -2,9 +2,11 @@ package tessera.core.coordinator.checkpoint;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tessera.core.rpc.Permissions;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
@@ -18,7 +20,8 @@ import tessera.protocol.Request;
  * </pre>
  *
  * <p>Reads go this way too. The write that records the checkpoint proves that the leader still led,
- * and so that the answer was current.
+ * and so that the answer was current. While a checkpoint would wait for disks, queries of tables
+ * that equal the recorded one are answered without it.
  *
  * <p>When the program returns, the calls that were handled since the last checkpoint are in its
  * output. They are answered once that is committed, and are never refused.
@@ -35,12 +38,14 @@ public final class CallQueue {
     private final Request.Call request;
     private final Consumer<Reply> client;
     private final long bytes;
+    private final boolean isQuery;
     private Reply reply = new Reply.Busy();
 
     Call(Request.Call request, Consumer<Reply> client) {
       this.request = request;
       this.client = client;
       bytes = request.bytes();
+      isQuery = Permissions.isQuery(request);
     }
   }
 
@@ -54,7 +59,20 @@ public final class CallQueue {
   private int covered;
   private int inOutput;
 
+  // Whether tables may have changed in rounds that the checkpoint in flight has, and in later ones.
+  private boolean changedBeforeCut;
+  private boolean changedSinceCut;
+
   private @Nullable Consumer<List<Request.Call>> nextRound;
+
+  private final BooleanSupplier takesUpdates;
+
+  /**
+   * While it takes no updates, they are answered as busy, and reads have the rounds to themselves.
+   */
+  public CallQueue(BooleanSupplier takesUpdates) {
+    this.takesUpdates = takesUpdates;
+  }
 
   public void add(Request.Call request, Consumer<Reply> client) {
     Call call = new Call(request, client);
@@ -79,7 +97,10 @@ public final class CallQueue {
 
   /** The round that took the last calls has reached its barrier, with these replies. */
   public void handled(List<Reply> replies) {
+    // A round without calls has run the program's own kernel.
+    changedSinceCut |= replies.isEmpty();
     for (Reply reply : replies) {
+      changedSinceCut |= !open.get(handled).isQuery;
       open.get(handled++).reply = reply;
       heldReplyBytes += bytesOf(reply);
     }
@@ -90,13 +111,33 @@ public final class CallQueue {
     return handled > covered;
   }
 
+  /** Whether calls have been handled, and nothing but queries has run since what is recorded. */
+  public boolean showsOnlySavedValues() {
+    return handled > 0 && !changedSinceCut && !changedBeforeCut;
+  }
+
+  /** Returns what answers those queries, which then need no checkpoint. */
+  public Runnable takeRepliesToQueries() {
+    covered = handled;
+    return takeReplies();
+  }
+
+  /** Whether a query is open, and cannot be answered until an update has been saved or undone. */
+  public boolean hasQueryBehindUpdate() {
+    return open.stream().anyMatch(call -> call.isQuery)
+        && open.subList(0, taken).stream().anyMatch(call -> !call.isQuery);
+  }
+
   /** A checkpoint begins, which covers all that has been handled. */
   public void cut() {
+    changedBeforeCut |= changedSinceCut;
+    changedSinceCut = false;
     covered = handled;
   }
 
   /** That checkpoint is being recorded. Returns what to run once it has been. */
   public Runnable takeReplies() {
+    changedBeforeCut = false;
     List<Call> answered = List.copyOf(open.subList(0, covered));
     open.subList(0, covered).clear();
     answered.forEach(call -> openBytes -= call.bytes);
@@ -110,6 +151,8 @@ public final class CallQueue {
 
   /** The epoch has ended, so calls that no checkpoint covers are queued again. */
   public void rewind() {
+    changedBeforeCut = false;
+    changedSinceCut = false;
     taken = 0;
     handled = 0;
     covered = 0;
@@ -156,7 +199,18 @@ public final class CallQueue {
         : 0;
   }
 
+  private void turnUpdatesAway() {
+    List<Call> waiting = open.subList(Math.max(taken, inOutput), open.size());
+    List<Call> updates = waiting.stream().filter(call -> !call.isQuery).toList();
+    waiting.removeIf(call -> !call.isQuery);
+    updates.forEach(call -> openBytes -= call.bytes);
+    updates.forEach(call -> call.client.accept(new Reply.Busy()));
+  }
+
   private void offer() {
+    if (nextRound != null && !takesUpdates.getAsBoolean()) {
+      turnUpdatesAway();
+    }
     if (nextRound == null || taken == open.size() || heldReplyBytes >= MAX_HELD_REPLY_BYTES) {
       return;
     }

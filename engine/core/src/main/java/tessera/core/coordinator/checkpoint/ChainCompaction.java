@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import tessera.core.store.Manifest;
 import tessera.core.store.Manifest.Chain;
 import tessera.core.store.Manifest.SavedFile;
+import tessera.core.store.ReplicaSet;
 import tessera.protocol.EpochMessage.SegmentRewrite;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
@@ -29,6 +30,7 @@ import tessera.protocol.SavedFileName;
  *       is rewritten at once. This is the only reason that applies to chains that do not last, and
  *       to a saved input.
  *   <li>It is <em>inherited</em> from an earlier epoch, so its holders may have lost their copies.
+ *       One that has a spare copy is left to repair.
  *   <li>It is <em>wasteful</em>: many chains share a file, and one live segment keeps all of it on
  *       disk.
  * </ul>
@@ -61,12 +63,19 @@ public record ChainCompaction(
 
   /** What each worker is to write again in the checkpoint that follows this one. */
   public Map<Integer, List<SegmentRewrite>> choose(Manifest base, Predicate<SavedFile> isSafe) {
+    return choose(base, isSafe, /* keepsInherited= */ false);
+  }
+
+  /** The same. {@code keepsInherited} is for a time when new files are costly to keep. */
+  public Map<Integer, List<SegmentRewrite>> choose(
+      Manifest base, Predicate<SavedFile> isSafe, boolean keepsInherited) {
     Map<SavedFileName, List<Use>> uses = uses(base);
     List<SavedFile> unsafe = base.files().stream().filter(isSafe.negate()).toList();
     Set<SegmentRewrite> chosen = rewritesOf(base, unsafe);
     Stream<SavedFile> inherited =
         base.files().stream()
-            .filter(file -> ownDisks && file.name().checkpoint() < epoch)
+            .filter(file -> ownDisks && !keepsInherited && file.name().checkpoint() < epoch)
+            .filter(file -> file.isStriped() || file.holders().size() <= ReplicaSet.COPIES)
             .sorted(Comparator.comparingInt(file -> file.copiesAmong(members)));
     long[] spent = new long[members.size()];
     for (SavedFile file :

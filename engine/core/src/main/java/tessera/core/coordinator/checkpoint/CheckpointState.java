@@ -197,6 +197,15 @@ public final class CheckpointState {
     return id;
   }
 
+  /** Whether the checkpoint in flight has no disk for a copy, or one has refused it. */
+  public boolean lacksADisk() {
+    return topUp.filter(TopUp::isRefused).isPresent();
+  }
+
+  public boolean isSaving() {
+    return saving.isPresent();
+  }
+
   /** A holder could not say whether it has the file, so no checkpoint is to build on it. */
   public void doubt(SavedFileName file) {
     doubted.add(file);

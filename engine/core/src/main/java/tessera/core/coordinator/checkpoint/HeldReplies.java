@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.core.rpc.Permissions;
@@ -33,23 +34,35 @@ public final class HeldReplies {
   /** Once a reply is this old, new updates are turned away unhandled, so that few are in doubt. */
   private static final int PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** Reads have the job to themselves for this long, once updates have been undone for them. */
+  private static final int READS_ONLY_TICKS = 10 * Ticks.PER_SECOND;
+
   private static final long MAX_BYTES = 64 << 20;
 
   private record Held(
       long checkpoint, boolean onlyReads, long sinceTick, Reply reply, Consumer<Reply> client) {}
 
   private final Dataset dataset;
+  private final BooleanSupplier takesCalls;
   private List<Held> held = new ArrayList<>();
   private long bytes;
   private long now;
+  private boolean hasEnoughDisks = true;
 
-  public HeldReplies(Dataset dataset) {
+  /** Why updates were last undone, and until when no more are taken. */
+  private String undoneFor = "";
+
+  private long turnsAwayUntilTick;
+
+  /** {@code takesCalls} says whether the job serves clients, and keeps its files on workers. */
+  public HeldReplies(Dataset dataset, BooleanSupplier takesCalls) {
+    this.takesCalls = takesCalls;
     this.dataset = dataset;
   }
 
   /** Queues a call, unless its reply would only pile up here. */
   public void admit(Request.Call call, CallQueue queue, Consumer<Reply> client) {
-    boolean onlyReads = Permissions.onlyReads(call);
+    boolean onlyReads = call.isQuery() || Permissions.onlyReads(call);
     if (bytes > MAX_BYTES || (!onlyReads && isDelayed())) {
       client.accept(new Reply.Busy());
     } else {
@@ -70,7 +83,34 @@ public final class HeldReplies {
 
   public void tick() {
     now++;
+    hasEnoughDisks = !takesCalls.getAsBoolean() || dataset.safety().hasEnoughDisks();
     sendThoseDue();
+  }
+
+  /** An update that could not be saved would hold up the reads behind it. */
+  public boolean takesUpdates() {
+    return hasEnoughDisks && now >= turnsAwayUntilTick;
+  }
+
+  /** Whether a checkpoint would have to wait for a disk, or to write lost copies again. */
+  public boolean wouldWaitForDisks() {
+    return !takesUpdates()
+        || (takesCalls.getAsBoolean()
+            && !dataset.recorded().stream()
+                .flatMap(manifest -> manifest.files().stream())
+                .allMatch(dataset.safeFiles()));
+  }
+
+  /** Takes no updates for a while, since the last ones could not be saved. */
+  public void turnUpdatesAway(String why) {
+    undoneFor = why;
+    turnsAwayUntilTick = now + READS_ONLY_TICKS;
+  }
+
+  /** Whether an update on top of the recorded checkpoint would wait for no repair. */
+  public boolean isAnswering() {
+    return dataset.storeCopy().isPresent()
+        || dataset.recorded().map(manifest -> dataset.secure(manifest.id())).orElse(true);
   }
 
   /** Must run whenever a manifest has been recorded, before any later one can be. */
@@ -133,7 +173,11 @@ public final class HeldReplies {
 
   /** Why updates are not being confirmed, if they are not. */
   public Optional<String> problem() {
-    if (!isDelayed()) {
+    if (!hasEnoughDisks) {
+      return Optional.of("updates are delayed: " + dataset.describeLackOfDisks());
+    } else if (!takesUpdates()) {
+      return Optional.of(undoneFor);
+    } else if (!isDelayed()) {
       return Optional.empty();
     }
     return Optional.of(

@@ -29,6 +29,7 @@ import tessera.core.store.SegmentSearch;
 import tessera.core.store.SharedFiles;
 import tessera.core.store.StoreCopy;
 import tessera.core.store.StoreLayout;
+import tessera.core.task.Ticks;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
@@ -44,10 +45,12 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** The output waits so long at most for an earlier checkpoint to make way. */
   private static final long OUTPUT_PATIENCE_NANOS = 3_000_000_000L;
 
+  private static final int READ_PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
+
   final CheckpointState state;
 
   /** Outside reads and updates, which are answered once a checkpoint covers them. */
-  final CallQueue calls = new CallQueue();
+  final CallQueue calls;
 
   final HeldReplies replies;
 
@@ -81,6 +84,11 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** Whether this epoch takes no more checkpoints. */
   private boolean suspended;
 
+  /** For how long reads have waited behind a delayed checkpoint, and how long they may. */
+  private long readsWaitedTicks;
+
+  private long readPatienceTicks = READ_PATIENCE_TICKS;
+
   private boolean hasRestored;
   private boolean owesInputNote;
   private Set<String> workersAtLastRepair = Set.of();
@@ -102,7 +110,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
     this.metadata = metadata;
     this.completion = completion;
     dataset = completion.dataset;
-    replies = new HeldReplies(dataset);
+    replies =
+        new HeldReplies(dataset, () -> metadata.job().serves() && metadata.spec().savesOnWorkers());
+    calls = new CallQueue(replies::takesUpdates);
     dataset.adopt(this, metadata.checkpoint.get());
     StoreLayout.checkpointOf(metadata.spec())
         .filter(_ -> completion.mayRunAgain())
@@ -193,6 +203,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
   void reached(ConsistentCut cut, boolean numbered) {
     currentCut = cut;
     unsaved = true;
+    if (calls.showsOnlySavedValues() && replies.wouldWaitForDisks()) {
+      // That proves that this leader still led, as the write of a checkpoint would.
+      metadata.term.confirm(calls.takeRepliesToQueries());
+    }
     maybeBegin(state.isDue(cut.round(), numbered, now()) || (numbered && risksTooMuch()));
   }
 
@@ -263,6 +277,24 @@ final class CheckpointCoordinator implements Dataset.Owner {
     }
     advance();
     shared.ifPresent(SharedFiles::tick);
+  }
+
+  /**
+   * At each tick while the checkpoint in flight is delayed: whether to end the epoch, so that reads
+   * need not wait for updates that cannot be saved. A disk that may only be slow gets twice as long
+   * each time, or it would never save them.
+   */
+  boolean undoesUpdatesForReads() {
+    if (!state.isSaving() || !calls.hasQueryBehindUpdate() || dataset.hasLostFiles()) {
+      return false;
+    }
+    boolean isHopeless = state.lacksADisk() || dataset.anyDiskFails();
+    if (++readsWaitedTicks < (isHopeless ? READ_PATIENCE_TICKS : readPatienceTicks)) {
+      return false;
+    }
+    readsWaitedTicks = 0;
+    readPatienceTicks *= isHopeless ? 1 : 2;
+    return true;
   }
 
   /** The workers' files are durable. The checkpoint is saved once the metadata store names them. */
@@ -351,6 +383,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   private void record(Manifest manifest) {
+    readsWaitedTicks = 0;
+    readPatienceTicks = manifest.bytes() > 0 ? READ_PATIENCE_TICKS : readPatienceTicks;
     Runnable answerClients = calls.takeReplies();
     boolean savesInput = manifest.hasInput() && !metadata.hasSavedInput();
     Term.Changes changes = changeTo(manifest);
@@ -464,8 +498,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
       isSafe = isSafe.and(file -> file.copiesAmong(members) > 0);
     }
     int fork = shared.isPresent() ? dataset.fork() : 0;
-    epoch.barrier.save(
-        new EpochMessage.Save(id, fork, epoch.compaction.choose(base, isSafe), earlier));
+    Map<Integer, List<EpochMessage.SegmentRewrite>> rewrites =
+        epoch.compaction.choose(base, isSafe, dataset.needsStandIns());
+    epoch.barrier.save(new EpochMessage.Save(id, fork, rewrites, earlier));
   }
 
   /**

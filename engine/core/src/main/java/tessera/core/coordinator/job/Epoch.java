@@ -179,6 +179,11 @@ final class Epoch {
     if (tables.makesADrainWaitForTheStore(plan.members())) {
       return Optional.of(new Move("a worker is being drained while the store is away"));
     }
+    Optional<String> stuck = saveProblem().filter(_ -> checkpoints.undoesUpdatesForReads());
+    if (stuck.isPresent()) {
+      checkpoints.replies.turnUpdatesAway(stuck.get());
+      return Optional.of(new Move("saved values are read while updates wait for a disk"));
+    }
     // A silent executor is left to its worker. It must not be mistaken for a bad path.
     if (plan.members().stream().anyMatch(executors::isSilent)) {
       return Optional.empty();
@@ -288,7 +293,7 @@ final class Epoch {
     return new RestorePlan(
         checkpoints.state.restoring().only(chains),
         plan.placement(),
-        executors.addresses(),
+        checkpoints.dataset.liveHolders(),
         /* checksKeys= */ !checkpoints.hasRestored());
   }
 

@@ -123,7 +123,7 @@ final class Readiness {
       return unreadable.map(Readiness::readingTheStore);
     }
     unreadable = Optional.empty();
-    Set<String> alive = failureDetector.names();
+    Set<String> alive = dataset.liveHolders().keySet();
     Optional<Manifest.SavedFile> missing =
         metadata.checkpoint.get().flatMap(manifest -> RestorePlan.outOfReach(manifest, alive));
     if (missing.isEmpty()) {

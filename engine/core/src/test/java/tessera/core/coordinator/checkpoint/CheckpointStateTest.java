@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.store.Dataset;
+import tessera.core.store.Holders;
 import tessera.core.store.Manifest;
 import tessera.core.store.Store;
 import tessera.core.task.TickClock;
@@ -22,7 +23,11 @@ class CheckpointStateTest {
   private final FailureDetector detector = new FailureDetector();
   private final Store store =
       new Store(
-          new TickClock(), detector, new HealthLedger(detector, new TickClock()), () -> ++ids, 64);
+          new TickClock(),
+          new Holders(detector, List::of),
+          new HealthLedger(detector, new TickClock()),
+          () -> ++ids,
+          64);
   private final Dataset dataset = store.create();
   private final CheckpointState checkpoints = new CheckpointState(JobSpec.AUTOMATIC, dataset);
 
