@@ -466,7 +466,10 @@ public final class HealthLedger {
     // Idle disks prove nothing: when all disks stall, only the few that are in use show it.
     if (resource == Resource.DISK && now() - healthyDiskTick <= OVERLAP_TICKS) {
       machine.comparedSeconds += seconds;
-      if (machine.comparedSeconds >= AVOIDED_SECONDS && machine.named == null) {
+      // One sample of a small write is dear on any disk, so its average must stand out too.
+      if (machine.comparedSeconds >= AVOIDED_SECONDS
+          && machine.usualCost[index] >= resource.slowCost(median)
+          && machine.named == null) {
         nameSlow(finding);
       }
     }

@@ -51,18 +51,27 @@ public final class StoreCheck {
     return pass.verdict;
   }
 
-  /** Whether the latest check was of these files, and found a bad one. */
+  /** Whether the latest check was of these segments, and found a bad one. */
   public boolean hasFoundBad(Manifest manifest) {
     return latest.filter(pass -> pass.isOf(manifest) && pass.verdict == Verdict.BAD).isPresent();
   }
 
-  private static List<SavedFile> sharedFiles(Manifest manifest) {
-    return manifest.files().stream().filter(SavedFile::isShared).toList();
+  /** Two manifests may need different segments of the same files. */
+  private static List<Inspection.Scrub> scrubsOf(Manifest manifest) {
+    var segments = manifest.segmentsByFile();
+    return manifest.files().stream()
+        .filter(SavedFile::isShared)
+        .map(SavedFile::name)
+        .map(
+            file ->
+                new Inspection.Scrub(
+                    file, segments.getOrDefault(file, List.of()), /* needsProof= */ true))
+        .toList();
   }
 
   private final class Pass {
     private final String directory;
-    private final List<SavedFile> files;
+    private final List<Inspection.Scrub> scrubs;
     private final Deque<Read> waiting = new ArrayDeque<>();
     private int open;
     private Verdict verdict = Verdict.READING;
@@ -70,18 +79,12 @@ public final class StoreCheck {
 
     Pass(String directory, Manifest manifest) {
       this.directory = directory;
-      files = sharedFiles(manifest);
-      var segments = manifest.segmentsByFile();
-      for (SavedFile file : files) {
-        var scrub =
-            new Inspection.Scrub(
-                file.name(), segments.getOrDefault(file.name(), List.of()), /* needsProof= */ true);
-        waiting.add(new Read(scrub, waiting.size(), 0));
-      }
+      scrubs = scrubsOf(manifest);
+      scrubs.forEach(scrub -> waiting.add(new Read(scrub, waiting.size(), 0)));
     }
 
     boolean isOf(Manifest manifest) {
-      return files.equals(sharedFiles(manifest));
+      return scrubs.equals(scrubsOf(manifest));
     }
 
     boolean isOutdated() {

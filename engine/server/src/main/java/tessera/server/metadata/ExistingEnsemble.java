@@ -191,6 +191,8 @@ public final class ExistingEnsemble implements Ensemble {
       // The root comes last, so that the next session goes on if this one is cut short.
       restrictBelow(session, root());
       session.client().setACL(root(), session.access(), -1);
+      // Until then a session with the old password could still take the seat.
+      restrictBelow(session, root());
     }
     return "";
   }
