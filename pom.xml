@@ -55,6 +55,7 @@
     <!-- All of a user's tests take their ports in turn through this file. See FreePorts. -->
     <port.counter>${java.io.tmpdir}/tessera-next-port-${user.name}</port.counter>
     <coverage.agent/>
+    <test.compilers/>
     <picocli.version>4.7.7</picocli.version>
   </properties>
 
@@ -216,7 +217,7 @@
           <version>3.6.1</version>
           <configuration>
             <forkCount>${test.forks}</forkCount>
-            <argLine>${test.jvm.options} -XX:+UseParallelGC @{coverage.agent}</argLine>
+            <argLine>${test.jvm.options} -XX:+UseParallelGC ${test.compilers} @{coverage.agent}</argLine>
             <environmentVariables>
               <TESSERA_PORT_COUNTER>${port.counter}</TESSERA_PORT_COUNTER>
             </environmentVariables>
@@ -292,6 +293,16 @@
   </build>
 
   <profiles>
+    <!-- "./tessera test" with its quick option. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <excludedGroups>slow</excludedGroups>
+        <surefire.excludes>tessera/simulation/*Test,tessera/simulation/fuzz/*Test,tessera/simulation/workload/*Test,**/PlantedBugsTest,**/*$*</surefire.excludes>
+        <!-- The tests end before the optimising compiler has paid for itself. -->
+        <test.compilers>-XX:TieredStopAtLevel=1</test.compilers>
+      </properties>
+    </profile>
     <!-- Line and branch coverage by the unit and simulator tests. See CONTRIBUTING.md. -->
     <profile>
       <id>coverage</id>

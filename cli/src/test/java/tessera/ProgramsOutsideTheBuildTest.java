@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.spi.ToolProvider;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Maven does not know the Java in {@code bench/} and {@code verification/faults/}, which a rename
  * can break.
  */
+@Tag("slow")
 class ProgramsOutsideTheBuildTest {
   /** It has a build of its own, and uses nothing of ours. */
   private static final Path SPARK = Path.of("../bench/spark");

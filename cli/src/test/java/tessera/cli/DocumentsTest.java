@@ -13,6 +13,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Job;
 import tessera.testkit.JobTester;
 
+@Tag("slow")
 class DocumentsTest {
   private static final String LINKS = "1 2\n3 2\n2 1\n3 4\n5 4\n";
 

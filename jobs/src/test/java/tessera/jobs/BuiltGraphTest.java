@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tessera.api.Codec;
@@ -35,6 +36,7 @@ import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;
 
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class BuiltGraphTest {
   private static final int STEPS = 5;
 

@@ -17,6 +17,7 @@ import org.jgrapht.Graph;
 import org.jgrapht.alg.scoring.Coreness;
 import org.jgrapht.graph.DefaultEdge;
 import org.jgrapht.graph.SimpleGraph;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;
 
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class CoresAndWalksTest {
   @ParameterizedTest
   @ValueSource(strings = {"numbers", "text"})

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +27,7 @@ import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;
 
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class DedupTest {
   @ParameterizedTest
   @ValueSource(doubles = {0.5, 0.8})

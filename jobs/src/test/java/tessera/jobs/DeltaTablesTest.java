@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -17,6 +18,7 @@ import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
 /** Tables of one link from page 1, whose target is the value of their partition. */
+@Tag("slow")
 class DeltaTablesTest {
   /**
    * One row by pyarrow: src 1, the float f 0.1, the int32 i 3, the decimal d 0.3, the date t

@@ -15,6 +15,7 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +46,7 @@ import tessera.testkit.TesseraExtension;
  * both ways, self-loops and a vertex without edges.
  */
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class GraphalyticsTest {
   private static final int VERTICES = 200;
 

@@ -25,6 +25,7 @@ import tessera.jobs.inlinks.Inlinks;
 import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
+@Tag("slow")
 class InlinksTest {
   private final JobTester tester =
       new JobTester().workers(3).file("links", "1 4\n2 4\n2 4\n3 4\n1 3\n");

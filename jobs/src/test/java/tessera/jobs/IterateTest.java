@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -21,6 +22,7 @@ import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
 /** The tester also runs each job through crashes, and requires the same bits. */
+@Tag("slow")
 class IterateTest {
   private static final int VERTICES = 300;
   private static final int SOURCES = 200;

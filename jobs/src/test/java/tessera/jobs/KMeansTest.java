@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tessera.api.BadInputException;
@@ -20,6 +21,7 @@ import tessera.testkit.TesseraExtension;
 
 /** The whole k-means job. The tester repeats each run with crashes. */
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class KMeansTest {
   @Test
   void itIsLloydsAlgorithmEvenFarFromTheOrigin(JobTester tester) {

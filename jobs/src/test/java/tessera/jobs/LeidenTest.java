@@ -16,6 +16,7 @@ import org.jgrapht.alg.connectivity.ConnectivityInspector;
 import org.jgrapht.graph.AsSubgraph;
 import org.jgrapht.graph.DefaultWeightedEdge;
 import org.jgrapht.graph.WeightedPseudograph;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;
 
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class LeidenTest {
   /** The last column is the mean of igraph's community_leiden over 20 runs on the same edges. */
   @ParameterizedTest

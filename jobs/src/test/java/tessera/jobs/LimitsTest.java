@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
 /** Valid inputs at the limits of a message or of the workers' memory. */
+@Tag("slow")
 class LimitsTest {
   /** A graph for which each vertex takes so much that a simulated worker has room for hundreds. */
   private static final Job GREEDY =

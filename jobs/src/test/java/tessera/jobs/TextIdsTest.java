@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.api.BadInputException;
 import tessera.api.Job;
@@ -22,6 +23,7 @@ import tessera.testkit.JobResult;
 import tessera.testkit.JobTester;
 
 /** Each job with text ids, against the same job on the same graph with numbers. */
+@Tag("slow")
 class TextIdsTest {
   private static final int VERTICES = 500;
   private static final long ALONE = VERTICES + 1;

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tessera.jobs.wordcount.WordCount;
@@ -16,6 +17,7 @@ import tessera.testkit.JobTester;
 import tessera.testkit.TesseraExtension;
 
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class WordCountTest {
   private static final String[] GAPS = {
     " ", " ", "  ", "\t", "\n", "\r\n", "\n\n", "\f", "\13", "\r"

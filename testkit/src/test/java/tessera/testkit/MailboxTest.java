@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ import tessera.api.Output;
 import tessera.api.Partitioner;
 
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class MailboxTest {
   private static final int ROUNDS = 7;
   private static final int KEPT_ROUND = 3;

@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,6 +29,7 @@ import tessera.api.Tables;
 
 /** Tables of parsed records, scanned and cached, in whole jobs. */
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class RecordsTest {
   private static final String RATINGS =
       IntStream.range(0, 3000)

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,6 +24,7 @@ import tessera.api.Partitioner;
 import tessera.api.Tables;
 
 /** Rounds that the workers repeat by themselves. */
+@Tag("slow")
 class RepeatTest {
   /**
    * A token moves on by one key in each round. All read where it is, and only its holder is active.

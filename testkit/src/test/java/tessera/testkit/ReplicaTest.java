@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import tessera.api.Codec;
@@ -16,6 +17,7 @@ import tessera.api.Output;
 
 /** Tables that every worker reads whole, and the limits that they lift. */
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class ReplicaTest {
   private static final int ROUNDS = 4;
   private static final int OVER_THE_LIMIT = (48 << 20) + 1;

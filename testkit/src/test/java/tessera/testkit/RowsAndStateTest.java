@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,6 +26,7 @@ import tessera.api.State;
 import tessera.api.Tables;
 
 /** Rows, own values and saved state on a simulated cluster that crashes. */
+@Tag("slow")
 class RowsAndStateTest {
   private static final int KEYS = 30;
   private static final int PARTITIONS = 6;

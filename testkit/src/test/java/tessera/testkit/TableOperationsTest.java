@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.api.Codec;
 import tessera.api.Job;
@@ -27,6 +28,7 @@ import tessera.api.VectorTable;
 import tessera.testkit.cluster.SingleJobRun;
 
 /** Puts, fetches, sparse updates, kept tables and top-k on a simulated cluster that crashes. */
+@Tag("slow")
 class TableOperationsTest {
   private static final int KEYS = 40;
   private static final int PARTITIONS = 6;

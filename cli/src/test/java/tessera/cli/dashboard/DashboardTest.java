@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.cli.Browser;
@@ -35,6 +36,7 @@ import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
 
 /** The server and the page, on a made-up cluster. */
+@Tag("slow")
 class DashboardTest {
   private EventLoopGroup server;
   private int port;

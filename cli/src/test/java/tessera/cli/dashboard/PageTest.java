@@ -9,12 +9,14 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.cli.Browser;
 import tessera.net.SocketOwners;
 import tessera.protocol.JobState;
 
 /** What an open page says when the cluster behind it changes. */
+@Tag("slow")
 class PageTest {
   private static final String STANDBY = "http://standby.invalid";
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ import tessera.formats.edges.EdgeReader.Columns;
  * Lines of numbers have two fast loops, a slow one for the lines that those leave, and the general
  * reader of columns. Which of them meets a line depends on the line before it and on the splits.
  */
+@Tag("slow")
 class FastPathsTest {
   private static final List<String> FIELDS =
       List.of(

@@ -28,6 +28,7 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -37,6 +38,7 @@ import tessera.formats.TableWriter.Column;
  * The same rows, in any format, order of columns and division into files, give the graph that H2
  * selects under a random condition. {@code -Dseeds=N} runs more seeds.
  */
+@Tag("slow")
 class SameAnswerAsSqlTest {
   private static final List<Column> OF_PAGE =
       List.of(

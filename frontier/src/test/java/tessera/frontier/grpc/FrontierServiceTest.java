@@ -36,8 +36,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class FrontierServiceTest {
   private static final String PAGE = "http://a.example/1";
   private static final String OTHER = "http://a.example/2";

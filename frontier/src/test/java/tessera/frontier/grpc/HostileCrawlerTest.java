@@ -41,6 +41,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import tessera.frontier.protocol.Answer;
@@ -48,6 +49,7 @@ import tessera.frontier.protocol.Envelope;
 
 /** One client misuses the gateway, and another, on the same host, must not notice. */
 @Timeout(120)
+@Tag("slow")
 class HostileCrawlerTest {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
   private static final FrontierServer.Limits LIMITS = new FrontierServer.Limits(20, 32 << 20);

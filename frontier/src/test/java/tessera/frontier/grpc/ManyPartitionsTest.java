@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command;
@@ -23,6 +24,7 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
 /** So many partitions that each one's share of a round's answers is smaller than a URL may be. */
+@Tag("slow")
 class ManyPartitionsTest {
   private static final int PARTITIONS = 4000;
 

@@ -15,9 +15,11 @@ import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandlerB
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2FrameAdapter;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@Tag("slow")
 class OversizedMessagesTest {
   private final ByteBuf passed = Unpooled.buffer();
 

@@ -25,6 +25,7 @@ import tessera.testkit.world.World;
 /** The SIMD arithmetic against plain loops. The build runs it at several register widths. */
 @Tag("simd")
 @ExtendWith(TesseraExtension.class)
+@Tag("slow")
 class ArithmeticTest {
   private static final int COUNT = 700;
   private static final int[][] DIMENSIONS_AND_CLUSTERS = {

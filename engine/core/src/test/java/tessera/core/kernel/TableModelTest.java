@@ -18,6 +18,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -38,6 +39,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.table.SavedChain;
 
 /** Every kind of table against a plain map of sums, through late checkpoints and recoveries. */
+@Tag("slow")
 class TableModelTest {
   private static final int PAGES = FakeWorkers.PARTITIONS * FakeWorkers.PAGES_EACH;
 

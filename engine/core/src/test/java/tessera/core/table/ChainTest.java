@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -27,6 +28,7 @@ import tessera.protocol.WireException;
 import tessera.protocol.encoding.ByteWriter;
 
 /** What checkpoints of one partition cost, and that they restore it. */
+@Tag("slow")
 class ChainTest {
   private static final Merger SUM = Merger.ofLongs("tested", Merge.sum());
   private static final int RECORD_BYTES = 19;

@@ -29,6 +29,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -53,6 +54,7 @@ import tessera.protocol.Fault;
 import tessera.protocol.Wire;
 
 @Execution(ExecutionMode.SAME_THREAD)
+@Tag("slow")
 class S3FilesTest {
   private static final String FILE = "s3://bucket/directory/file";
   private static final byte[] CONTENT = "0123456789".getBytes(UTF_8);

@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -55,6 +56,7 @@ import tessera.graph.saved.SavedGraphs;
 import tessera.graph.view.FakeSteps;
 
 /** Whole loads of text ids from files. After each, every row, name and id is checked. */
+@Tag("slow")
 class NumberingTest {
   private static final int PARTITIONS = 12;
   private static final byte[] LOOK = {Byte.MAX_VALUE};

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -23,6 +24,7 @@ import tessera.graph.load.FileRows;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.load.GraphTable;
 
+@Tag("slow")
 class SharedListsTest {
   @AutoClose
   private final LocalFiles files =

@@ -40,6 +40,7 @@ import org.apache.zookeeper.server.auth.ProviderRegistry;
 import org.apache.zookeeper.server.auth.SASLAuthenticationProvider;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,6 +51,7 @@ import tessera.protocol.Role;
 
 /** Terms on a ZooKeeper that stands in for the user's own. */
 @Timeout(120)
+@Tag("slow")
 class LeadershipTest {
   private static final Logger ZOOKEEPER_LOG = Logger.getLogger("org.apache.zookeeper");
   private static final String SASL_PROVIDER = "zookeeper.authProvider.sasl";
