@@ -1,6 +1,8 @@
 package tessera.cli.operate;
 
+import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import tessera.cli.command.ClusterAction;
 import tessera.client.ProtocolClient;
 
@@ -15,9 +17,15 @@ import tessera.client.ProtocolClient;
     },
     footer = {"%nExample:", "  tessera accept-records --cluster prod"})
 public final class AcceptRecordsCommand extends ClusterAction {
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "How long to wait for a leader. Default: 60.")
+  Duration timeout = Duration.ofSeconds(60);
+
   @Override
   protected void perform(ProtocolClient client) {
-    client.acceptRecords();
+    client.withTimeout(timeout).acceptRecords();
     System.err.println("The cluster goes on from the controllers' present records.");
   }
 }
