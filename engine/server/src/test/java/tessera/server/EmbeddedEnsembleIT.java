@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -12,12 +14,14 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -27,8 +31,11 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import org.apache.zookeeper.server.quorum.QuorumPeer.ServerState;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.net.ClusterKey;
 import tessera.net.ClusterTrust;
 import tessera.net.cluster.Address;
@@ -135,6 +142,49 @@ class EmbeddedEnsembleIT {
       ensemble.await(() -> first.timesSaid(" in epoch ") > epochs);
       ensemble.leader().kill();
       assertThat(ensemble.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  /** Whether its stale votes mislead the others is a race, so the test asks for one itself. */
+  @ParameterizedTest
+  @CsvSource({"3, true", "5, true", "3, false"})
+  void leaderWhoseDiskHangsAnswersNoVoteOnceItHasStopped(int members, boolean resigns)
+      throws Exception {
+    try (EnsembleProcesses ensemble = new EnsembleProcesses(directory, members)) {
+      Member hung = ensemble.leader();
+      List<Member> others = ensemble.except(hung);
+      hung.tell("hang");
+      ensemble.await(() -> hung.said("hung"));
+      hung.write("kept", 10);
+      assertThat(stateInElections(ensemble.cluster, hung)).contains(ServerState.LEADING);
+
+      if (resigns) {
+        hung.tell("resign");
+      } else {
+        others.forEach(Member::pause);
+      }
+      ensemble.await(() -> stateInElections(ensemble.cluster, hung).isEmpty());
+      others.forEach(Member::resume);
+
+      ensemble.await(() -> others.stream().anyMatch(Member::leads));
+      assertThat(stateInElections(ensemble.cluster, hung)).isEmpty();
+      hung.tell("thaw");
+      assertThat(ensemble.leader().keys()).containsExactly("kept");
+    }
+  }
+
+  /** Sends a vote as a member with a higher id than any, and reads the start of the answer. */
+  private static Optional<ServerState> stateInElections(ClusterDirectory cluster, Member asked)
+      throws Exception {
+    Credentials ours = cluster.credentials();
+    try (Socket socket = dial(cluster.ports().get(asked.id).election(), ours, new ClusterKey(ours))) {
+      socket.setSoTimeout(30_000);
+      socket.getOutputStream().write(ByteBuffer.allocate(52).putLong(99).putInt(40).array());
+      DataInputStream answer = new DataInputStream(socket.getInputStream());
+      answer.skipNBytes(Integer.BYTES);
+      return Optional.of(ServerState.values()[answer.readInt()]);
+    } catch (EOFException | SSLException | SocketException closed) {
+      return Optional.empty();
     }
   }
 
@@ -540,10 +590,7 @@ class EmbeddedEnsembleIT {
   /** In TLS 1.3 a client learns that it was refused only from the alert that it then reads. */
   private static boolean admits(Address port, Credentials server, KeyManager... keys)
       throws Exception {
-    SSLContext context = SSLContext.getInstance("TLSv1.3");
-    context.init(keys, new TrustManager[] {ClusterTrust.ofNodes(server)}, null);
-    try (SSLSocket socket =
-        (SSLSocket) context.getSocketFactory().createSocket(port.host(), port.port())) {
+    try (SSLSocket socket = dial(port, server, keys)) {
       socket.startHandshake();
       socket.shutdownOutput();
       socket.getInputStream().read();
@@ -551,6 +598,13 @@ class EmbeddedEnsembleIT {
     } catch (SSLException | SocketException refused) {
       return false;
     }
+  }
+
+  private static SSLSocket dial(Address port, Credentials server, KeyManager... keys)
+      throws Exception {
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys, new TrustManager[] {ClusterTrust.ofNodes(server)}, null);
+    return (SSLSocket) context.getSocketFactory().createSocket(port.host(), port.port());
   }
 
   private static String answerToPlainText(Address port) {

@@ -97,7 +97,7 @@ public final class EmbeddedEnsemble implements Ensemble {
               ::watchDirectory);
     }
     tls.watch(scheduler);
-    watchHandshakes(scheduler);
+    watchConnections(scheduler);
   }
 
   private void insist() {
@@ -112,11 +112,11 @@ public final class EmbeddedEnsemble implements Ensemble {
     }
   }
 
-  private void watchHandshakes(Scheduler scheduler) {
+  private void watchConnections(Scheduler scheduler) {
     if (member instanceof QuorumMember running) {
-      running.dropOverdueHandshakes();
+      running.dropUnwantedConnections();
     }
-    scheduler.schedule(TEND_PERIOD, () -> watchHandshakes(scheduler));
+    scheduler.schedule(TEND_PERIOD, () -> watchConnections(scheduler));
   }
 
   @Override

@@ -22,6 +22,7 @@ import org.apache.zookeeper.server.quorum.Election;
 import org.apache.zookeeper.server.quorum.Leader;
 import org.apache.zookeeper.server.quorum.LeaderZooKeeperServer;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
+import org.apache.zookeeper.server.quorum.MultipleAddresses;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.StateSummary;
@@ -187,18 +188,50 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
         quorumCnxnThreadsSize,
         /* quorumSaslAuthEnabled= */ false) {
       @Override
+      public void initiateConnection(MultipleAddresses address, Long member) {
+        if (!isWithdrawn()) {
+          super.initiateConnection(address, member);
+        }
+      }
+
+      @Override
       public void receiveConnection(Socket socket) {
         electionHandshakes.begin(socket);
         Thread.startVirtualThread(
             () -> {
               try {
-                super.receiveConnection(socket);
+                if (isWithdrawn()) {
+                  socket.close();
+                } else {
+                  super.receiveConnection(socket);
+                }
+              } catch (IOException e) {
+                LOG.debug("could not close an election's connection: {}", e.toString());
               } finally {
                 electionHandshakes.end(socket);
               }
             });
       }
     };
+  }
+
+  /**
+   * Whether this member is cut off from elections. While ZooKeeper's main thread waits for the
+   * disk, another thread answers votes with its last state. If that is "leading", each of the others
+   * that hears it, and hears one that still follows, follows again. A member that serves must go on
+   * answering, or none could join its quorum.
+   */
+  private boolean isWithdrawn() {
+    return guard.diskHung && role == Ensemble.Role.UNKNOWN;
+  }
+
+  /** ZooKeeper takes the server away as it leaves a quorum, before it waits for its log. */
+  @Override
+  public void setZooKeeperServer(@Nullable ZooKeeperServer server) {
+    super.setZooKeeperServer(server);
+    if (server == null) {
+      role = Ensemble.Role.UNKNOWN;
+    }
   }
 
   /** Only a would-be leader's waits for a quorum ask this. Sockets time out by the field. */
@@ -333,7 +366,11 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
   }
 
   /** Is called often, on a thread that never waits for the disk. */
-  void dropOverdueHandshakes() {
+  void dropUnwantedConnections() {
+    QuorumCnxManager elections = getQuorumCnxManager();
+    if (elections != null && isWithdrawn()) {
+      elections.softHalt();
+    }
     electionHandshakes.dropOverdue();
     quorumHandshakes.dropOverdue();
   }
