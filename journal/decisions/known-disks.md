@@ -1,6 +1,6 @@
 # A leader that may lack records waits for every known worker
 
-Date: 2027-01-09. Status: standing.
+Date: 2027-01-09. Status: standing only where leases or a copy spare the operator; otherwise replaced by [waiting for an operator](waiting-for-an-operator.md).
 
 **The problem.** While one of three controllers is behind, only [workers' marks](five-voters.md) show that the other two have lost writes. A leader answered before it had heard those workers, and so [served an old table](../bugs/controller-disks/two-old-disks-serve-an-old-table-as-current.md).
 The options were weighed on paper; only the chosen ones were built.

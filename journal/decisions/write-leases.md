@@ -1,6 +1,6 @@
 # Leases let one controller of three prove that it missed nothing
 
-Date: 2027-01-09. Status: standing.
+Date: 2027-01-09. Status: standing. Leases now also [name the disks that gave them](waiting-for-an-operator.md).
 
 **The problem.** Three machines each have a controller and a worker, and two come back empty. 0.2.0 went on by itself, even if the third had been behind. [Known disks](known-disks.md) ended that stale answer, but then always waited for an operator.
 
