@@ -18,7 +18,7 @@ from typing import Any
 from urllib.parse import quote, urlencode
 
 from . import errors
-from ._revocations import Revocations
+from ._revocations import NoMajority, Rejected, Revocations
 
 _CONNECT_SECONDS = 3
 # A controller answers within 10 seconds, even if only to say that it found no leader.
@@ -59,7 +59,7 @@ class Transport:
         self.progress = progress
         self._credentials = directory / "credentials"
         self._revocations = Revocations(self._credentials / "revoked.txt")
-        self._addresses = _read_addresses(directory)
+        self._addresses, self._needs_majority = _read_cluster(directory)
         self._lock = threading.Lock()
         self._current = 0
         self._idle: list[http.client.HTTPSConnection] = []
@@ -139,6 +139,8 @@ class Transport:
         try:
             # Nothing would end the wait on an idle connection that a firewall has dropped.
             idle = None if _is_scan(path) else self._take_idle()
+            if idle is None:
+                self._learn_revocations(deadline)
             connection = idle or self._connect(controller, deadline)
             self._revocations.check(connection)
             connection.sock.settimeout(_seconds_until(deadline, math.inf))
@@ -153,6 +155,9 @@ class Transport:
             self._keep(controller, connection)
             connection = None
             return response.status, answer
+        except NoMajority as error:
+            rejected = sum(map(_is_rejection, error.errors)) > (len(self._addresses) // 2 if self._needs_majority else 0)
+            return _UNAUTHORIZED if rejected else _UNAVAILABLE, {"message": str(error)}
         except (OSError, ValueError, http.client.HTTPException) as error:
             host, port = self._addresses[controller]
             status = _UNAUTHORIZED if _is_rejection(error) else status_if_broken
@@ -160,6 +165,12 @@ class Transport:
         finally:
             if connection is not None:
                 connection.close()
+
+    def _learn_revocations(self, deadline: float) -> None:
+        addresses = [f"{host}:{port}" for host, port in self._addresses]
+        self._revocations.learn(
+            addresses, lambda controller: self._connect(controller, deadline), self._needs_majority, deadline
+        )
 
     @contextlib.contextmanager
     def _while_alive(self, controller: int, waiting: socket.socket) -> Iterator[None]:
@@ -249,7 +260,8 @@ def _seconds_until(deadline: float, most: float) -> float:
 def _is_rejection(error: Exception) -> bool:
     """Whether one end refused the other's certificate, in which case no request was read."""
     reason = str(getattr(error, "reason", ""))
-    return isinstance(error, ssl.SSLError) and ("CERTIFICATE" in reason or "UNKNOWN_CA" in reason)
+    in_handshake = isinstance(error, ssl.SSLError) and ("CERTIFICATE" in reason or "UNKNOWN_CA" in reason)
+    return in_handshake or isinstance(error, Rejected)
 
 
 def _is_readable(sock) -> bool:
@@ -261,7 +273,8 @@ def _is_readable(sock) -> bool:
     return bool(select.select([sock], [], [], 0)[0])
 
 
-def _read_addresses(directory: Path) -> list[tuple[str, int]]:
+def _read_cluster(directory: Path) -> tuple[list[tuple[str, int]], bool]:
+    """Returns the controllers' addresses, and whether they embed ZooKeeper."""
     file = directory / "cluster.properties"
     if not file.is_file():
         raise errors.BadRequest(
@@ -269,11 +282,14 @@ def _read_addresses(directory: Path) -> list[tuple[str, int]]:
             ' "tessera cluster grant"'
         )
     addresses = []
+    embedded = True
     for line in file.read_text(encoding="utf-8").splitlines():
         key, _, value = line.partition("=")
         if key.strip().startswith("controller.") and value.split():
             host, _, port = value.split()[0].rpartition(":")
             addresses.append((host.strip("[]"), int(port)))
+        elif key.strip() == "zookeeper":
+            embedded = not value.strip()
     if not addresses:
         raise errors.BadRequest(f"{file} lists no controller")
-    return addresses
+    return addresses, embedded

@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Tests.** `test_revoked_node_is_not_taken_for_a_controller`, which failed with the earlier Python client, `CredentialsTest.laterProcessesAndGrantsKnowWhatAClientHasHeardRevoked`, and the case `python-trusts-a-revoked-node`.
 
-**Cost.** One more request for each Python client of a cluster that has revoked anything. A client that meets a revoked node before any valid one cannot know better, since it sees exactly what it would see had there been no revocation (`NettyNetworkTest.clientThatNobodyHasToldRefusesARevokedNode`, a known bug). It would also note serials that this node makes up; deleting the file undoes that. Programs such as curl must check the list themselves.
+**Cost.** One more request for each Python client of a cluster that has revoked anything. A client that met a revoked node before any valid one still trusted it, until clients [asked a majority first](../../decisions/asking-a-majority-first.md). Programs such as curl must check the list themselves.

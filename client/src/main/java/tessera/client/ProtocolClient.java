@@ -82,6 +82,7 @@ public final class ProtocolClient extends Client {
     LoopScheduler scheduler =
         new LoopScheduler(bug -> LoggerFactory.getLogger(Client.class).error("client bug", bug));
     NettyNetwork network = new NettyNetwork(scheduler, tls, 0);
+    network.learnRevocationsFrom(cluster.controllers(), "", cluster.zooKeeper().isEmpty());
     Runnable release =
         () -> {
           network.close();

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +30,8 @@ import tessera.protocol.spi.Network;
 
 /**
  * One end of a connection: opening, then open once the peer's certificate is accepted, then closed.
- * Its state belongs to the connection's event loop; the methods of its two interfaces may be called
+ * One to a node may at first be held by the {@link TrustGate}: only a greeting and the lists of
+ * revoked certificates are then sent, and nothing is delivered. Its state belongs to the connection's event loop; the methods of its two interfaces may be called
  * from anywhere.
  *
  * <p>A node's frames go straight to the receiver. A client's wait in the {@link ClientInbox}, and
@@ -49,6 +51,9 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   /** For a client that cannot submit jars. Above the largest call, which is refused in words. */
   private static final int MAX_CLIENT_FRAME_BYTES = 2 * Request.Call.MOST_BYTES;
 
+  /** The frames that wait on a held connection grow stale, and have no other bound. */
+  private static final long MAX_HELD_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private final EventLoop loop;
   private final String address;
   private final boolean dialled;
@@ -64,6 +69,12 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   private volatile long lastUsedNanos = System.nanoTime();
   private volatile boolean paused;
   private volatile boolean evicted;
+  private ByteBuffer greeting = ByteBuffer.allocate(0);
+
+  /** While the connection is held, what is to be done with the frames that have come. */
+  private volatile @Nullable List<Runnable> held;
+
+  private volatile long heldSinceNanos;
   private boolean open;
   private boolean closed;
 
@@ -86,6 +97,15 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     this.all = all;
   }
 
+  /** Is called before the connection is dialled. */
+  void greetWith(ByteBuffer frame) {
+    greeting = copyOf(frame);
+  }
+
+  private static ByteBuffer copyOf(ByteBuffer frame) {
+    return ByteBuffer.allocate(frame.remaining()).put(frame.duplicate()).flip();
+  }
+
   @Override
   public Optional<Identity> peer() {
     return Optional.ofNullable(peer)
@@ -106,9 +126,64 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
   /** Tells the peer of revoked certificates, if this is a node and there are any. */
   void announceRevoked(List<Long> serials) {
     if (!serials.isEmpty() && all.credentials.identity().isNode()) {
-      ByteBuffer frame = ByteBuffer.allocate(serials.size() * Long.BYTES);
-      serials.forEach(frame::putLong);
-      enqueue(FrameAssembler.REVOCATIONS, frame.flip(), ByteBuffer.allocate(0));
+      enqueue(FrameAssembler.REVOCATIONS, frameOf(serials), ByteBuffer.allocate(0));
+    }
+  }
+
+  private static ByteBuffer frameOf(List<Long> serials) {
+    ByteBuffer frame = ByteBuffer.allocate(serials.size() * Long.BYTES);
+    serials.forEach(frame::putLong);
+    return frame.flip();
+  }
+
+  /** Goes before all that is queued. A node's list comes first, even an empty one. */
+  private void writeOpening(Channel socket) {
+    OutgoingFrames opening = new OutgoingFrames();
+    ByteBuffer nothing = ByteBuffer.allocate(0);
+    if (all.credentials.identity().isNode()) {
+      opening.add(FrameAssembler.REVOCATIONS, frameOf(all.credentials.revoked().all()), nothing);
+    }
+    if (greeting.hasRemaining()) {
+      opening.add(0, greeting, nothing);
+    }
+    for (ByteBuf segment; (segment = opening.poll()) != null; ) {
+      var unused = socket.write(segment, socket.voidPromise());
+    }
+  }
+
+  /** The gate has opened. A peer that is now known to be revoked gets nothing that was queued. */
+  void release() {
+    List<Runnable> deliveries = held;
+    Channel socket = channel;
+    if (deliveries == null || socket == null || peer().isEmpty()) {
+      end();
+      return;
+    }
+    held = null;
+    drain();
+    socket.config().setAutoRead(true);
+    deliveries.forEach(Runnable::run);
+  }
+
+  void closeIfHeldForLong() {
+    if (held != null && System.nanoTime() - heldSinceNanos > MAX_HELD_NANOS) {
+      all.gate.reason().ifPresent(reason -> all.refused(address + ": " + reason));
+      close();
+    }
+  }
+
+  /** Keeps a frame's delivery for the {@link #release}, and reads no more until then. */
+  private void hold(List<Runnable> deliveries, List<Long> revoked, Runnable delivery) {
+    Identity identity = peer;
+    Channel socket = channel;
+    if (identity == null || socket == null) {
+      return;
+    }
+    deliveries.add(delivery);
+    if (deliveries.size() > 1) {
+      socket.config().setAutoRead(false);
+    } else if (dialled) {
+      all.gate.answered(address, identity.serial(), revoked);
     }
   }
 
@@ -237,7 +312,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
       all.refused(address + ": its credentials have expired or were revoked");
       outgoing.clear();
       if (all.credentials.revoked().contains(identity.serial())) {
-        announceRevoked(List.of(identity.serial()));
+        announceRevoked(all.credentials.revoked().all());
       }
       drainAndEnd();
       return;
@@ -250,7 +325,11 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
           identity.role().includes(Role.SUBMIT) ? Network.MAX_FRAME_BYTES : MAX_CLIENT_FRAME_BYTES;
       all.clients.add(this);
     }
-    announceRevoked(all.credentials.revoked().all());
+    if (identity.isNode() && all.gate.holds(this)) {
+      heldSinceNanos = System.nanoTime();
+      held = new ArrayList<>();
+    }
+    writeOpening(context.channel());
     drain();
   }
 
@@ -320,7 +399,12 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
       return;
     }
     ClientInbox.Queue frames = waiting;
-    if (frames == null) {
+    List<Runnable> deliveries = held;
+    if (deliveries != null) {
+      // Earlier releases send no list if it is empty.
+      ByteBuffer copy = copyOf(frame);
+      hold(deliveries, List.of(), () -> frame(copy));
+    } else if (frames == null) {
       receiver.received(this, frame);
     } else {
       byte[] copy = new byte[frame.remaining()];
@@ -335,11 +419,20 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     if (waiting != null || frame.remaining() % Long.BYTES != 0) {
       throw new ProtocolException("sent a list of revoked certificates that it may not");
     }
+    List<Long> serials = new ArrayList<>();
+    while (frame.hasRemaining()) {
+      serials.add(frame.getLong());
+    }
+    List<Runnable> deliveries = held;
+    if (deliveries == null) {
+      believe(serials);
+    } else {
+      hold(deliveries, serials, () -> believe(serials));
+    }
+  }
+
+  private void believe(List<Long> serials) {
     if (!closed && peer().isPresent()) {
-      List<Long> serials = new ArrayList<>();
-      while (frame.hasRemaining()) {
-        serials.add(frame.getLong());
-      }
       all.credentials.revoked().addAll(serials);
     }
   }
@@ -383,7 +476,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
       return false;
     }
     long bytes = 0;
-    for (ByteBuf segment; bytes < limitBytes && (segment = outgoing.poll()) != null; ) {
+    for (ByteBuf segment; held == null && bytes < limitBytes && (segment = outgoing.poll()) != null; ) {
       bytes += segment.readableBytes();
       var unused = socket.write(segment, socket.voidPromise());
     }
@@ -397,6 +490,7 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
     }
     closed = true;
     outgoing.close();
+    all.gate.ended(this, address);
     all.remove(this);
     Channel socket = channel;
     if (socket != null) {

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,6 +49,28 @@ public final class NettyNetwork implements Network, AutoCloseable {
     loops = threads == 0 ? scheduler.loop : Transport.threads("network", threads);
     loops.forEach(scheduler::watch);
     connections = new OpenConnections(scheduler, tls.credentials);
+  }
+
+  /**
+   * Holds back all frames to and from nodes until a {@link RevocationQuorum} has answered. Called
+   * before any connection is made. The answers come on the connections that the caller opens, so it
+   * must keep dialling every controller.
+   *
+   * @param self this process's address among the controllers', or empty
+   * @param needsMajority false if the controllers work without one
+   */
+  public void learnRevocationsFrom(List<String> controllers, String self, boolean needsMajority) {
+    connections.gate.close(new RevocationQuorum(controllers, needsMajority), self);
+  }
+
+  @Override
+  public void controllersHaveGrown(List<String> controllers) {
+    connections.gate.growTo(controllers);
+  }
+
+  @Override
+  public Optional<String> distrust() {
+    return connections.gate.reason();
   }
 
   /** Called before {@link #listen}. Without this, only nodes can connect. */
@@ -99,6 +122,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
       throw new IOException("cannot listen on " + local + ": " + cause, bound.cause());
     }
     listener = bound.channel();
+    connections.listens = true;
     int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
     address = new Address(advertisedHost, port).toString();
   }
@@ -116,8 +140,14 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   @Override
   public Connection connect(String peer, Receiver receiver) {
+    return connect(peer, receiver, ByteBuffer.allocate(0));
+  }
+
+  @Override
+  public Connection connect(String peer, Receiver receiver, ByteBuffer greeting) {
     EventLoop loop = loops.next();
     FramedConnection connection = new FramedConnection(loop, peer, true, receiver, connections);
+    connection.greetWith(greeting);
     try {
       Address remote = Address.parse(peer);
       InetAddress literal = NetUtil.createInetAddressFromIpAddressString(remote.host());

@@ -25,7 +25,8 @@ import tessera.protocol.spi.Scheduler;
  *
  * <p>Revocations spread by flooding. Each end of a new connection tells the other all that it
  * knows, and passes on whatever it learns later; only nodes are believed. So they reach every
- * process that is connected to the cluster by any path, whether or not there is a leader.
+ * process that is connected to the cluster by any path, whether or not there is a leader. One
+ * that has had no such path first waits at its {@link TrustGate}.
  */
 final class OpenConnections {
   private static final Logger LOG = LoggerFactory.getLogger(OpenConnections.class);
@@ -40,6 +41,7 @@ final class OpenConnections {
 
   final Credentials credentials;
   final ClientInbox inbox;
+  final TrustGate gate;
   final Set<FramedConnection> authenticated = ConcurrentHashMap.newKeySet();
 
   /** Accepted connections whose peer has yet to show a certificate. */
@@ -52,6 +54,7 @@ final class OpenConnections {
       new ConnectionLimiter(MAX_CONNECTIONS, MAX_CLIENT_BYTES, System::nanoTime);
 
   volatile @Nullable HttpAcceptor http;
+  volatile boolean listens;
 
   /** Why this process is locked out, as of the last look for credentials that replace its own. */
   volatile Optional<String> refusal;
@@ -70,6 +73,7 @@ final class OpenConnections {
     this.credentials = credentials;
     refusal = credentials.refusal();
     inbox = new ClientInbox(scheduler);
+    gate = new TrustGate(scheduler, credentials);
     credentials.revoked().addListener(spreading);
     scheduler.schedule(CHECK_PERIOD, this::check);
   }
@@ -88,7 +92,10 @@ final class OpenConnections {
   }
 
   void remove(FramedConnection connection) {
-    authenticated.remove(connection);
+    // A node on a large cluster may dial only its relays, and would then never hear a majority.
+    if (authenticated.remove(connection) && authenticated.isEmpty() && !listens) {
+      gate.cutOff();
+    }
     handshakes.remove(connection);
     clients.remove(connection);
   }
@@ -132,6 +139,7 @@ final class OpenConnections {
       return;
     }
     closeLapsed();
+    authenticated.forEach(FramedConnection::closeIfHeldForLong);
     startReload();
     scheduler.schedule(CHECK_PERIOD, this::check);
   }

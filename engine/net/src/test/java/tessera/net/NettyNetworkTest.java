@@ -26,7 +26,6 @@ import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -200,15 +199,97 @@ class NettyNetworkTest {
             });
   }
 
-  /** Passes only while its bug shows. */
-  @Test
-  @Tag("known-bug")
-  void clientThatNobodyHasToldRefusesARevokedNode() throws Exception {
-    NettyNetwork client = network(grant("client", Role.READ), 0);
-    NettyNetwork revoked = admittingClients(grant("node", Role.NODE), new Echo());
-    admittingClients(credentials, new Echo()).revoke(List.of(revoked.identity().serial()));
+  @ParameterizedTest
+  @ValueSource(strings = {"READ", "NODE"})
+  void clientThatNobodyHasToldRefusesARevokedNode(Role role) throws Exception {
+    Inbox leaked = new Inbox();
+    NettyNetwork revoked = admittingClients(grant("node", Role.NODE), leaked);
+    Credentials own = grant("client", role);
+    NettyNetwork client = network(own, 0);
+    NettyNetwork second = admittingClients(credentials, new Echo());
+    NettyNetwork third = admittingClients(credentials, new Echo());
+    second.revoke(List.of(revoked.identity().serial()));
+    revoked.revoke(List.of(second.identity().serial()));
+    List<String> controllers = List.of(revoked.address(), second.address(), third.address());
+    client.learnRevocationsFrom(controllers, "", true);
 
-    assertThat(echoed(client, revoked).closed).as("the bug shows").isNotDone();
+    Inbox fromRevoked = sendSecret(client, revoked);
+    await().until(() -> client.distrust().isPresent());
+    assertThat(client.distrust().orElseThrow()).contains(second.address(), third.address());
+    Inbox fromSecond = sendSecret(client, second);
+    await().until(() -> client.distrust().orElseThrow().contains("said to be revoked"));
+    assertThat(own.revoked().all()).isEmpty();
+    assertThat(fromSecond.frames).isEmpty();
+    sendSecret(client, third);
+
+    assertThat(fromSecond.frames.take()).containsExactly(7);
+    fromRevoked.closed.get();
+    leaked.closed.get();
+    assertThat(leaked.frames).isEmpty();
+    assertThat(own.revoked().all()).containsExactly(revoked.identity().serial());
+  }
+
+  @Test
+  void newNodeBelievesNothingOfARevokedOneThatDialsIt() throws Exception {
+    NettyNetwork revoked = network(grant("revoked", Role.NODE), 0);
+    NettyNetwork valid = network(grant("valid", Role.NODE), 0);
+    NettyNetwork node = network(grant("new", Role.NODE), 2);
+    NettyNetwork controller = admittingClients(credentials, new Echo());
+    controller.revoke(List.of(revoked.identity().serial()));
+    node.learnRevocationsFrom(List.of(controller.address()), "", true);
+    Inbox believed = new Inbox();
+    listening(node, believed);
+    Inbox ofRevoked = new Inbox();
+    Network.Connection early = revoked.connect(node.address(), ofRevoked);
+    early.send(ByteBuffer.wrap(new byte[] {6}), NOTHING);
+    await().until(() -> early.peer().isPresent());
+    sendSecret(valid, node);
+
+    sendSecret(node, controller);
+
+    assertThat(believed.frames.take()).containsExactly(7);
+    ofRevoked.closed.get();
+    assertThat(believed.frames).isEmpty();
+  }
+
+  @Test
+  void clientThatLostEveryConnectionAsksAMajorityAgain() throws Exception {
+    List<NettyNetwork> servers = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      servers.add(admittingClients(credentials, new Echo()));
+    }
+    NettyNetwork client = network(grant("client", Role.READ), 0);
+    client.learnRevocationsFrom(servers.stream().map(NettyNetwork::address).toList(), "", true);
+    Inbox inbox = new Inbox();
+    Network.Connection first = client.connect(servers.get(0).address(), inbox);
+    Inbox other = new Inbox();
+    Network.Connection second = client.connect(servers.get(1).address(), other);
+    first.send(ByteBuffer.allocate(1), NOTHING);
+    inbox.frames.take();
+    first.close();
+    second.close();
+    CompletableFuture.allOf(inbox.closed, other.closed).get();
+
+    Inbox later = sendSecret(client, servers.get(0));
+    await().until(() -> client.distrust().isPresent());
+    assertThat(later.frames).isEmpty();
+    sendSecret(client, servers.get(2));
+    assertThat(later.frames.take()).containsExactly(7);
+  }
+
+  @Test
+  void oneControllerIsEnoughOnAnOutsideZooKeeperWhileTheOtherIsSilent() throws Exception {
+    NettyNetwork server = admittingClients(credentials, new Echo());
+    NettyNetwork client = network(grant("client", Role.READ), 0);
+    client.learnRevocationsFrom(List.of(server.address(), "never-dialled:1"), "", false);
+
+    assertThat(sendSecret(client, server).frames.take()).containsExactly(7);
+  }
+
+  private static Inbox sendSecret(NettyNetwork from, NettyNetwork to) {
+    Inbox inbox = new Inbox();
+    from.connect(to.address(), inbox).send(ByteBuffer.wrap(new byte[] {7}), NOTHING);
+    return inbox;
   }
 
   @Test

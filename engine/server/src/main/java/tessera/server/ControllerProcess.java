@@ -71,6 +71,9 @@ public record ControllerProcess(
     // With few cores or few clients, the loop moves the bytes itself.
     int networkThreads = oneJob || Runtime.getRuntime().availableProcessors() <= 2 ? 0 : 2;
     NodeProcess process = NodeProcess.open(state, cluster.credentials(), networkThreads);
+    boolean embedded = cluster.zooKeeper().isEmpty();
+    List<String> voters = embedded ? ensemble.controllers() : cluster.controllers();
+    process.network().learnRevocationsFrom(voters, address.toString(), embedded);
     process.network().admitClients();
     Environment environment = process.listen(address.withHost(host), address.host());
     var children =

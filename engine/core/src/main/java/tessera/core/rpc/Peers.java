@@ -173,11 +173,11 @@ public final class Peers {
   Connection to(String address) {
     Connection connection = byAddress.get(address);
     if (connection == null) {
-      connection = network.connect(address, decoder);
+      connection =
+          network.connect(address, decoder, Frames.head(new Message.Hello(network.address())));
       byAddress.put(address, connection);
       addresses.put(connection, address);
       unanswered.put(connection, ticks);
-      greet(connection);
     }
     return connection;
   }

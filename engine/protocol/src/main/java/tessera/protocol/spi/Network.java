@@ -27,6 +27,16 @@ public interface Network {
   Connection connect(String address, Receiver receiver);
 
   /**
+   * The same, with a first frame that holds no secret. It alone may be sent while the network
+   * {@link #distrust distrusts} every node, so that one of another build can say so.
+   */
+  default Connection connect(String address, Receiver receiver, ByteBuffer greeting) {
+    Connection connection = connect(address, receiver);
+    connection.send(greeting, ByteBuffer.allocate(0));
+    return connection;
+  }
+
+  /**
    * The same network without an address. The other end takes its connections for a client's and
    * sends no messages down them, so a heartbeat shares a job's path but never waits in its queue.
    */
@@ -43,6 +53,14 @@ public interface Network {
   default Optional<String> refusal() {
     return Optional.empty();
   }
+
+  /** Why frames to and from the nodes that answer are held back, while they are. */
+  default Optional<String> distrust() {
+    return Optional.empty();
+  }
+
+  /** Takes a trusted node's word that the cluster has grown to these controllers. */
+  default void controllersHaveGrown(List<String> controllers) {}
 
   /**
    * Ends and refuses the connections of the certificates with these serials: here at once, and on

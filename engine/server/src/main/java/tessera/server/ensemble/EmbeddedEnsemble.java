@@ -86,6 +86,9 @@ public final class EmbeddedEnsemble implements Ensemble {
     LoopScheduler scheduler = new LoopScheduler(broken);
     NettyNetwork network = new NettyNetwork(scheduler, new Tls(cluster.credentials()), 0);
     Address address = cluster.ports().get(id).recovery();
+    // ZooKeeper starts only once these connections have brought answers.
+    List<String> voters = members.stream().map(each -> each.recovery().toString()).toList();
+    network.learnRevocationsFrom(voters, address.toString(), /* needsMajority= */ true);
     network.listen(address.withHost(listenHost), address.host());
     network.accept(new RecoveryResponder(guard, () -> acknowledgements));
     var requester =
