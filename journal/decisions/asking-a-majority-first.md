@@ -23,4 +23,3 @@ Executors do not ask: they follow their worker's list.
 
 **On an outside ZooKeeper** one controller is enough to lead, so a majority cannot be demanded. The others get a second to object, or less if they refuse connections.
 
-COST

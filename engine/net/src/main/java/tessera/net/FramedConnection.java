@@ -31,8 +31,8 @@ import tessera.protocol.spi.Network;
 /**
  * One end of a connection: opening, then open once the peer's certificate is accepted, then closed.
  * One to a node may at first be held by the {@link TrustGate}: only a greeting and the lists of
- * revoked certificates are then sent, and nothing is delivered. Its state belongs to the connection's event loop; the methods of its two interfaces may be called
- * from anywhere.
+ * revoked certificates are then sent, and nothing is delivered. Its state belongs to the
+ * connection's event loop; the methods of its two interfaces may be called from anywhere.
  *
  * <p>A node's frames go straight to the receiver. A client's wait in the {@link ClientInbox}, and
  * what they and the unread answers take is reported to a {@link ConnectionLimiter}. A peer that
@@ -476,7 +476,8 @@ final class FramedConnection extends ChannelInboundHandlerAdapter
       return false;
     }
     long bytes = 0;
-    for (ByteBuf segment; held == null && bytes < limitBytes && (segment = outgoing.poll()) != null; ) {
+    for (ByteBuf segment;
+        held == null && bytes < limitBytes && (segment = outgoing.poll()) != null; ) {
       bytes += segment.readableBytes();
       var unused = socket.write(segment, socket.voidPromise());
     }

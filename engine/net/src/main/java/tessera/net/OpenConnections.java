@@ -25,8 +25,8 @@ import tessera.protocol.spi.Scheduler;
  *
  * <p>Revocations spread by flooding. Each end of a new connection tells the other all that it
  * knows, and passes on whatever it learns later; only nodes are believed. So they reach every
- * process that is connected to the cluster by any path, whether or not there is a leader. One
- * that has had no such path first waits at its {@link TrustGate}.
+ * process that is connected to the cluster by any path, whether or not there is a leader. One that
+ * has had no such path first waits at its {@link TrustGate}.
  */
 final class OpenConnections {
   private static final Logger LOG = LoggerFactory.getLogger(OpenConnections.class);

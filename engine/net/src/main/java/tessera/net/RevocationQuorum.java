@@ -69,7 +69,8 @@ final class RevocationQuorum {
     List<Answer> unnamed = all.stream().filter(each -> !isNamed(each, all)).toList();
     boolean allTried =
         controllers.stream().allMatch(each -> answers.containsKey(each) || failed.contains(each));
-    if (isMajority(unnamed) || (!needsMajority && (allTried || patienceIsOver) && !unnamed.isEmpty())) {
+    if (isMajority(unnamed)
+        || (!needsMajority && (allTried || patienceIsOver) && !unnamed.isEmpty())) {
       return Optional.of(unionOf(unnamed));
     }
     return IntStream.range(0, 1 << Math.min(all.size(), MOST_COMPARED))
@@ -87,7 +88,8 @@ final class RevocationQuorum {
         controllers.stream()
             .filter(each -> answers.containsKey(each) && isNamed(answers.get(each), all))
             .toList();
-    return "no majority of the %d controllers answers, so none is trusted".formatted(controllers.size())
+    return "no majority of the %d controllers answers, so none is trusted"
+            .formatted(controllers.size())
         + (named.isEmpty() ? "" : "; said to be revoked: " + String.join(", ", named))
         + (silent.isEmpty()
             ? ""
@@ -104,7 +106,10 @@ final class RevocationQuorum {
   }
 
   private static List<Answer> subset(List<Answer> all, int bits) {
-    return IntStream.range(0, all.size()).filter(i -> (bits >> i & 1) == 1).mapToObj(all::get).toList();
+    return IntStream.range(0, all.size())
+        .filter(i -> (bits >> i & 1) == 1)
+        .mapToObj(all::get)
+        .toList();
   }
 
   private static List<Long> unionOf(List<Answer> some) {

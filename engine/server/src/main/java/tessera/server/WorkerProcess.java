@@ -83,7 +83,9 @@ public record WorkerProcess(
     state.start(cluster.credentials().revoked());
 
     NodeProcess process = NodeProcess.open(state, cluster.credentials(), 0);
-    process.network().learnRevocationsFrom(cluster.controllers(), "", cluster.zooKeeper().isEmpty());
+    process
+        .network()
+        .learnRevocationsFrom(cluster.controllers(), "", cluster.zooKeeper().isEmpty());
     Environment environment = process.listen(local, host);
     var children =
         new ChildProcess.Settings(

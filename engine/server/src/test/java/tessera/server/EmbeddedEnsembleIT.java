@@ -177,7 +177,8 @@ class EmbeddedEnsembleIT {
   private static Optional<ServerState> stateInElections(ClusterDirectory cluster, Member asked)
       throws Exception {
     Credentials ours = cluster.credentials();
-    try (Socket socket = dial(cluster.ports().get(asked.id).election(), ours, new ClusterKey(ours))) {
+    try (Socket socket =
+        dial(cluster.ports().get(asked.id).election(), ours, new ClusterKey(ours))) {
       socket.setSoTimeout(30_000);
       socket.getOutputStream().write(ByteBuffer.allocate(52).putLong(99).putInt(40).array());
       DataInputStream answer = new DataInputStream(socket.getInputStream());

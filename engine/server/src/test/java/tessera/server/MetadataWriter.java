@@ -54,7 +54,9 @@ final class MetadataWriter implements Leadership.Candidate {
     Runtime.getRuntime().halt(0);
   }
 
-  /** Keeps ZooKeeper from its log, as a disk that hangs would, and says so as a controller would. */
+  /**
+   * Keeps ZooKeeper from its log, as a disk that hangs would, and says so as a controller would.
+   */
   private static void hang(EmbeddedEnsemble ensemble, Semaphore thaw) {
     QuorumPeer peer = (QuorumPeer) field(EmbeddedEnsemble.class, "member", ensemble);
     Object log = field(FileTxnSnapLog.class, "txnLog", peer.getTxnFactory());

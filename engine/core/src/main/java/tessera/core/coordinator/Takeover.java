@@ -255,7 +255,7 @@ final class Takeover {
     } else if (awaited.operator && records.isOldCopy()) {
       return "waits for an operator, since the controllers' state is a copy, and the store has later records. To go on from those, start a new cluster with --from-store. To run this copy as it is, beside its original, run \"tessera accept-records\"";
     } else if (awaited.operator) {
-      return "waits for an operator, since most of the controllers' state directories are empty or were copied, and the records that are left may lack confirmed writes. If you still have that state, put it back. Otherwise start every worker that still has its disk%s, and then run \"tessera accept-records\""
+      return "may lack confirmed records, since most of the controllers' state directories are empty or were copied. If you still have that state, put it back. Otherwise first start every worker that still has its disk%s. It waits for an operator to run \"tessera accept-records\""
           .formatted(workers.isEmpty() ? "" : " (not heard yet: " + workers + ")");
     }
     return workers.isEmpty()

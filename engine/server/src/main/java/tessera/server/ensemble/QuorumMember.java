@@ -217,9 +217,9 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
 
   /**
    * Whether this member is cut off from elections. While ZooKeeper's main thread waits for the
-   * disk, another thread answers votes with its last state. If that is "leading", each of the others
-   * that hears it, and hears one that still follows, follows again. A member that serves must go on
-   * answering, or none could join its quorum.
+   * disk, another thread answers votes with its last state. If that is "leading", each of the
+   * others that hears it, and hears one that still follows, follows again. A member that serves
+   * must go on answering, or none could join its quorum.
    */
   private boolean isWithdrawn() {
     return guard.diskHung && role == Ensemble.Role.UNKNOWN;
