@@ -46,7 +46,7 @@ public final class Times {
   }
 
   /** A time that names no zone is in UTC, and a date is its midnight. */
-  static Optional<Instant> parse(String text) {
+  public static Optional<Instant> parse(String text) {
     String bare = text.strip();
     var start = START.matcher(bare);
     if (!start.lookingAt()) {

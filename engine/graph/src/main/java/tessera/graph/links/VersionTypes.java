@@ -71,7 +71,9 @@ public final class VersionTypes {
   /** Returns a version as it will be compared, if its column is accepted. */
   Object note(int input, Object version) {
     boolean untyped = !isCast && version instanceof String;
-    Type type = untyped ? Type.spelledBy(version.toString()) : Type.of(version);
+    // Parsing a time is most of the work, so it is done once.
+    Object value = untyped ? Times.parse(version.toString()).map(Object.class::cast).orElse(version) : version;
+    Type type = untyped && value instanceof String text ? Type.spelledBy(text) : Type.of(value);
     Kind kind =
         switch (type) {
           case NUMBER ->
@@ -82,7 +84,7 @@ public final class VersionTypes {
     if (!kindsOf(input).containsKey(kind)) {
       kindsOf(input).put(kind, new Example(input, kind, Printable.of(version.toString()), untyped));
     }
-    return untyped && (kind == Kind.NUMBER || kind == Kind.TIME) ? type.read(version) : version;
+    return kind == Kind.NUMBER ? Values.number(value) : value;
   }
 
   private Map<Kind, Example> kindsOf(int input) {
