@@ -45,6 +45,9 @@ class TableLogsTest {
   private static final Schema SCHEMA =
       new Schema(Types.NestedField.optional(1, "src", Types.LongType.get()));
 
+  private static final String TWO_LOGS = "both a Delta and an Iceberg log";
+  private static final String CATALOG = "its catalog names";
+
   private final FileStore store = new LocalFileStore();
   private final HadoopTables tables = new HadoopTables(new Configuration());
   private int deltaVersion;
@@ -135,23 +138,23 @@ class TableLogsTest {
   }
 
   @Test
-  void tableThatMovedFromDeltaIsReadAsIceberg() throws IOException {
+  void tableThatMovedFromDeltaIsReadByTheLogThatIsNamed() throws IOException {
     commitToDelta("a");
     Table table = iceberg();
     append(table, "a");
-    assertThat(read(store)).containsExactly("a");
+    assertThat(readOnlyAs("/metadata/v2.metadata.json", TWO_LOGS)).containsExactly("a");
 
     append(table, "b");
-    assertThat(read(store)).containsExactly("a", "b");
+    assertThat(readOnlyAs("/metadata/v3.metadata.json", TWO_LOGS)).containsExactly("a", "b");
   }
 
   @Test
-  void icebergLogThatLagsBehindDeltaIsPassedOver() throws IOException {
+  void icebergLogThatLagsBehindDeltaIsPassedOverIfDeltasIsNamed() throws IOException {
     commitToDelta("a");
     commitToDelta("b");
     append(iceberg(), "a");
 
-    assertThat(read(store)).containsExactly("a", "b");
+    assertThat(readOnlyAs("/_delta_log", TWO_LOGS)).containsExactly("a", "b");
   }
 
   @Test
@@ -162,14 +165,14 @@ class TableLogsTest {
     append(table, "b");
     commitToDelta("c");
 
-    assertThatThrownBy(() -> read(store)).hasMessageContaining("neither continues the other");
+    assertThatThrownBy(() -> read(store)).hasMessageContaining(TWO_LOGS);
     assertThat(read(store, "/_delta_log", TableLog.Query.ALL)).containsExactly("a", "c");
     assertThat(read(store, "/metadata/v3.metadata.json", TableLog.Query.ALL))
         .containsExactly("a", "b");
   }
 
   @Test
-  void commitThatItsWriterWithdrewLosesToItsRivalAndIsNeverRead() throws IOException {
+  void commitThatItsWriterWithdrewIsNeverRead() throws IOException {
     Table table = iceberg();
     append(table, "a");
     append(table, "failed");
@@ -177,7 +180,7 @@ class TableLogsTest {
     rename("v1", "00000-a");
     rename("v2", "00001-a");
     rename("v3", "00001-b");
-    assertThat(read(store)).containsExactly("a");
+    assertThat(readOnlyAs("/metadata/00001-a.metadata.json", CATALOG)).containsExactly("a");
 
     rename("00001-b", "00002-b");
     assertThatThrownBy(() -> read(store)).hasMessageContaining("its catalog names");
@@ -191,7 +194,7 @@ class TableLogsTest {
     append(table, "b");
     rename("v3", "00000-a");
 
-    assertThat(read(store)).containsExactly("a", "b");
+    assertThat(readOnlyAs("/metadata/00000-a.metadata.json", CATALOG)).containsExactly("a", "b");
   }
 
   @Test
@@ -322,6 +325,12 @@ class TableLogsTest {
 
   private List<String> addedSince(long snapshot) throws IOException {
     return read(store, "", new TableLog.Query(Optional.empty(), Optional.of(snapshot)));
+  }
+
+  /** The table's directory must be refused for this cause. */
+  private List<String> readOnlyAs(String below, String cause) throws IOException {
+    assertThatThrownBy(() -> read(store)).hasMessageContaining(cause);
+    return read(store, below, TableLog.Query.ALL);
   }
 
   private List<String> read(FileStore files) throws IOException {

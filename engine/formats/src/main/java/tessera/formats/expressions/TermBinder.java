@@ -7,7 +7,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import tessera.api.BadRecordException;
-import tessera.formats.expressions.Values.Type;
 
 /**
  * Makes a {@link Term}, and settles the type of each comparison before any record is read. The
@@ -57,7 +56,7 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
       case Expression.Name name ->
           new Bound(name, columns.apply(name.column()), typings.apply(name.column()));
       case Expression.Constant constant ->
-          new Bound(constant, _ -> constant.value(), Typing.of(Type.of(constant.value())));
+          new Bound(constant, _ -> constant.value(), Typing.of(Values.Type.of(constant.value())));
       case Expression.Call call -> {
         List<Bound> operands = new ArrayList<>();
         for (Expression operand : call.operands()) {
@@ -86,9 +85,9 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
 
   private static Bound comparison(Expression.Call call, Bound a, Bound b) {
     Typing first = a.typing.or(b.typing);
-    if (first.type() != Type.ANY && (isTextId(a, call) || isTextId(b, call))) {
+    if (first.type() != Values.Type.ANY && (isTextId(a, call) || isTextId(b, call))) {
       return besideId(call, a, b, first.type());
-    } else if (first.type() != Type.ANY) {
+    } else if (first.type() != Values.Type.ANY) {
       return call(call, List.of(a.as(first), b.as(first)));
     } else if (isText(a, call) || isText(b, call)) {
       return call(call, List.of(asText(a, call), asText(b, call)));
@@ -110,7 +109,9 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
     }
     boolean isPlain =
         string
-            .filter(text -> Type.spelledBy(text) == Type.TEXT && !Times.resemblesTime(text))
+            .filter(
+                text ->
+                    Values.Type.spelledBy(text) == Values.Type.TEXT && !Times.resemblesTime(text))
             .isPresent();
     if (!isPlain) {
       return checked(call, a, b, field);
@@ -126,7 +127,7 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
   }
 
   /** As a number, {@code 007} would be another page's id. */
-  private static Bound besideId(Expression.Call call, Bound a, Bound b, Type type) {
+  private static Bound besideId(Expression.Call call, Bound a, Bound b, Values.Type type) {
     Bound id = isTextId(a, call) ? a : b;
     if (call.operator().testsEquality()
         && (isTextId(a, call) ? b : a).expression instanceof Expression.Constant(Long _, int _)) {
@@ -145,7 +146,7 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
   /** A number that a file states is still ordered as one. */
   private static Bound asText(Bound side, Expression.Call comparison) {
     return side.typing != Typing.OWN && comparison.operator().testsEquality()
-        ? side.map(Typing.TEXT, Type.TEXT::read)
+        ? side.map(Typing.TEXT, Values.Type.TEXT::read)
         : new Bound(side.expression, side.term, Typing.TEXT);
   }
 
@@ -161,7 +162,7 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
 
   private static BadRecordException notATime(Object value, Bound field) {
     return new BadRecordException(
-        Type.spelledBy(value.toString()) == Type.NUMBER
+        Values.Type.spelledBy(value.toString()) == Values.Type.NUMBER
             ? Values.A_TIME + " (for numbers such as this, compare with a number)"
             : "%s (if this is no time, %s compares its characters)"
                 .formatted(Values.A_TIME, field.cast("VARCHAR")));
@@ -183,10 +184,10 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
 
   /** Throws if two different texts may stand for values that compare otherwise than they do. */
   private static void requireOneReading(String one, String other, Operator operator, Bound field) {
-    Type type = Type.spelledBy(one);
-    Type otherType = Type.spelledBy(other);
+    Values.Type type = Values.Type.spelledBy(one);
+    Values.Type otherType = Values.Type.spelledBy(other);
     boolean isDoubtful;
-    if (type == otherType && type != Type.TEXT) {
+    if (type == otherType && type != Values.Type.TEXT) {
       int order = Integer.signum(Values.compare(type.read(one), type.read(other)));
       isDoubtful =
           (operator.testsEquality()
@@ -197,14 +198,14 @@ record TermBinder(Function<String, Term> columns, Function<String, Typing> typin
                 case BOOLEAN -> field.typing.isUntyped();
                 default -> true;
               };
-    } else if (type == Type.TIME || otherType == Type.TIME) {
-      String rest = type == Type.TIME ? other : one;
+    } else if (type == Values.Type.TIME || otherType == Values.Type.TIME) {
+      String rest = type == Values.Type.TIME ? other : one;
       isDoubtful = Times.resemblesTime(rest) || rest.matches("[12]\\d{7,}(\\.\\d+)?");
-      type = Type.TIME;
+      type = Values.Type.TIME;
     } else {
       isDoubtful =
           !operator.testsEquality() && Times.resemblesTime(one) && Times.resemblesTime(other);
-      type = Type.TIME;
+      type = Values.Type.TIME;
     }
     if (isDoubtful) {
       throw new BadRecordException(

@@ -72,7 +72,8 @@ public final class VersionTypes {
   Object note(int input, Object version) {
     boolean untyped = !isCast && version instanceof String;
     // Parsing a time is most of the work, so it is done once.
-    Object value = untyped ? Times.parse(version.toString()).map(Object.class::cast).orElse(version) : version;
+    Object value =
+        untyped ? Times.parse(version.toString()).map(Object.class::cast).orElse(version) : version;
     Type type = untyped && value instanceof String text ? Type.spelledBy(text) : Type.of(value);
     Kind kind =
         switch (type) {
