@@ -1,6 +1,6 @@
 # Copies follow recorded membership
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing, except that [an absence no longer lowers the copies of updates](one-verdict.md).
 
 ## The problem
 

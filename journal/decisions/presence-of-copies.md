@@ -1,6 +1,6 @@
 # What is known of a copy
 
-Date: 2027-01-09. Status: standing.
+Date: 2027-01-09. Status: standing. The rule is now in `Safety`, and [the loss in the last section is fixed](one-verdict.md).
 
 **The problem.** Notice, drains and rollbacks each had their own meaning of "safe" and "lost". Independent checks lost a table with each.
 

@@ -485,8 +485,15 @@ public class CopiesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void servingJobWaitsForAnAbsentWorkerUntilItsDeathHasLasted(boolean leaderRestarts) {
+  @CsvSource({
+    "false,returns",
+    "true,returns",
+    "false,is drained",
+    "true,is drained",
+    "false,is replaced"
+  })
+  void withoutAThirdDiskUpdatesWaitForAnAbsentWorkerAndReadsGoOn(
+      boolean leaderRestarts, String fate) {
     start(3, 0, 0);
     leaveNoRoomOnTheController();
     serve("");
@@ -499,12 +506,20 @@ public class CopiesTest {
       leader.kill();
       cluster.start(leader);
     }
-    client.ask(updates(), replies::add);
-    world.eventQueue().runFor((leaderRestarts ? 30 : 9) * SECOND);
+    client.ask(updateOfAnotherKey(), replies::add);
+    world.eventQueue().runFor(PATIENCE);
 
+    checkCounts();
     assertThat(replies).isEmpty();
-    assertThat(status().jobs().getFirst().detail()).contains("waiting for worker-2");
+    assertThat(status().jobs().getFirst().detail()).contains("waiting for worker-2", "drain");
+    switch (fate) {
+      case "returns" -> cluster.start(worker(2));
+      case "is drained" ->
+          assertThat(ask(new Request.Drain("worker-2"))).isInstanceOf(Reply.Accepted.class);
+      default -> cluster.addWorker();
+    }
     await(() -> !replies.isEmpty());
+    assertThat(replies).singleElement().isInstanceOf(Reply.Served.class);
     checkCounts();
   }
 
@@ -1212,8 +1227,7 @@ public class CopiesTest {
     start(1, 2, 0);
     leaveNoRoomOnTheController();
     serve("");
-    worker(2).kill();
-    world.eventQueue().runFor(10 * SECOND);
+    killAndDrain(worker(2));
     // The files that name three holders are written anew.
     loseEveryFile();
     world.eventQueue().runFor(30 * SECOND);
@@ -1222,8 +1236,7 @@ public class CopiesTest {
     leader.kill();
     cluster.start(leader);
     world.eventQueue().runFor(30 * SECOND);
-    worker(1).kill();
-    world.eventQueue().runFor(10 * SECOND);
+    killAndDrain(worker(1));
     List<Reply> replies = new ArrayList<>();
 
     client.ask(updates(), replies::add);
@@ -1488,6 +1501,13 @@ public class CopiesTest {
   /** Its disk then takes no third copy. */
   private void leaveNoRoomOnTheController() {
     cluster.controllers().getFirst().disk().health().setFreeBytes(0);
+  }
+
+  /** Only that lowers the number of copies. */
+  private void killAndDrain(Machine worker) {
+    worker.kill();
+    world.eventQueue().runFor(15 * SECOND);
+    assertThat(ask(new Request.Drain(cluster.nameOf(worker)))).isInstanceOf(Reply.Accepted.class);
   }
 
   private void loseEveryFile() {

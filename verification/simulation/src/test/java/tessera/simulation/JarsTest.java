@@ -22,6 +22,7 @@ import tessera.api.Codec;
 import tessera.api.Kernel;
 import tessera.api.Options;
 import tessera.api.Program;
+import tessera.api.TableRequest;
 import tessera.api.Tables;
 import tessera.core.jar.JarStore;
 import tessera.core.rpc.Peers;
@@ -29,6 +30,7 @@ import tessera.core.shuffle.ShuffleSettings;
 import tessera.core.spi.Environment;
 import tessera.core.task.Ticks;
 import tessera.formats.Storage;
+import tessera.jobs.counters.Counters;
 import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -420,6 +422,55 @@ class JarsTest {
     await(() -> !announced.isEmpty());
 
     assertThat(announced.getFirst()).containsKey(Bytes.sha256(jar));
+  }
+
+  @Test
+  void updatesWaitWhileTheJarIsOnOneControllerOfThree() {
+    SimulatedClient client = serve();
+    for (Machine standby : standbys()) {
+      standby.kill();
+      standby.disk().filesUnder(JARS).forEach(standby.disk()::lose);
+      world.eventQueue().after(40 * SECOND, standby.disk().health().fill());
+      cluster.start(standby);
+      world.eventQueue().runFor(5 * SECOND);
+    }
+
+    update(client);
+
+    assertThat(holders()).hasSizeGreaterThan(1);
+  }
+
+  @Test
+  void updatesWaitWhileAJarThatTheCheckpointsHaveLostIsSavedThereAgain() {
+    checkpoints = Cluster.CHECKPOINTS;
+    SimulatedClient client = serve();
+    Disk shared = world.shared();
+    String copy =
+        shared.filesUnder(checkpoints).stream().filter(at -> at.endsWith(".jar")).findAny().get();
+    shared.lose(copy);
+    shared.health().stallUnder(checkpoints + "/job-1/" + Bytes.sha256(jar), 30 * SECOND);
+    world.eventQueue().runFor(15 * SECOND);
+
+    update(client);
+
+    assertThat(shared.filesUnder(checkpoints)).anyMatch(at -> at.endsWith(".jar"));
+  }
+
+  private SimulatedClient serve() {
+    cluster.offer("job", Counters::new);
+    await(submit(WORKERS)::accepted);
+    SimulatedClient client = new SimulatedClient(cluster, "client", 2 * SECOND);
+    update(client);
+    return client;
+  }
+
+  private void update(SimulatedClient client) {
+    List<Reply> replies = new ArrayList<>();
+    var update =
+        new TableRequest.Update(1, 1, new TableRequest.NamedId("id" + world.eventQueue().now()));
+    client.ask(ServingCluster.callOf("job", update), replies::add);
+    await(() -> !replies.isEmpty());
+    assertThat(replies.getFirst()).isInstanceOf(Reply.Served.class);
   }
 
   private void restartWithEmptyDisk(Machine controller) {

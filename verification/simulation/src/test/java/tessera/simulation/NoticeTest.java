@@ -172,6 +172,37 @@ class NoticeTest extends CountingCluster {
   }
 
   @Test
+  void workerThatWakesFromAPauseDoesNotTrustTheReleaseThatWaitedForIt() {
+    publish();
+    Machine leaver = holders().getFirst();
+    List<Machine> paused = new ArrayList<>();
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void sent(Machine from, Machine to, ByteBuffer frame) {
+            if (Frames.decode(frame.duplicate()).message() instanceof Message.Directive directive
+                && directive.handOver() == HandOver.RELEASED
+                && paused.isEmpty()) {
+              paused.add(leaver);
+              leaver.process().orElseThrow().pause();
+            }
+          }
+        });
+    cluster.giveNotice(leaver, Duration.ofSeconds(25), exits::add);
+    await(() -> !paused.isEmpty());
+    world.eventQueue().runFor(SECOND);
+    cluster.machines().stream()
+        .filter(each -> !each.equals(leaver))
+        .forEach(CountingCluster::takeAway);
+    world.eventQueue().runFor(4 * SECOND);
+
+    leaver.process().orElseThrow().resume();
+
+    await(() -> !exits.isEmpty());
+    assertThat(exits).extracting(Departure::handOver).containsOnly(HandOver.PENDING);
+  }
+
+  @Test
   void updatesAfterNoticeToAllButOneReachTheWorkerThatStays() {
     serveOneKey();
     leaveForGood(cluster.workers().subList(1, WORKERS));

@@ -66,6 +66,12 @@ final class CheckpointJars {
     }
   }
 
+  /** Whether the job's copy has been found to be gone or damaged, and has not been saved again. */
+  boolean isLost(JobRun job) {
+    Copy copy = copies.get(job);
+    return copy != null && copy.lost;
+  }
+
   void close() {
     scope.abort();
   }
@@ -82,6 +88,7 @@ final class CheckpointJars {
     private final String digest;
     private final DatasetDirectory directory;
     private boolean checking;
+    private boolean lost;
 
     /** The file that was last read whole, and for how many listings it is believed. Of the task. */
     private Optional<FileStore.Entry> intact = Optional.empty();
@@ -110,9 +117,20 @@ final class CheckpointJars {
       }
       intact = found.stream().filter(this::isIntact).findFirst();
       restingListings = intact.map(file -> file.bytes() / BYTES_PER_LISTING).orElse(0L);
-      if (intact.isEmpty() && !directory.mayLackItsMount()) {
+      boolean gone = intact.isEmpty() && !directory.mayLackItsMount();
+      setLost(gone);
+      if (gone) {
         replace(found);
       }
+    }
+
+    /** On a task. */
+    private void setLost(boolean now) {
+      scope.<Boolean>call(
+          done -> {
+            lost = now;
+            done.complete(true);
+          });
     }
 
     private boolean isIntact(FileStore.Entry file) {
@@ -143,6 +161,7 @@ final class CheckpointJars {
         files.delete(location);
         return;
       }
+      setLost(false);
       LOG.warn("{} had lost the job's jar, which has been saved again", directory.location());
       for (FileStore.Entry file : bad) {
         if (!file.location().equals(location)) {

@@ -36,6 +36,7 @@ import tessera.protocol.Since;
  *
  * <p>A drain ends with its process, and the leader may not yet know that a worker has restarted. So
  * a drain is confirmed only once the process has echoed a stamp that was made after the request.
+ * The drain of a worker that has long been silent only takes it out of the membership.
  *
  * <p>Notice is a drain with a deadline: the worker goes when its grace ends. Once it has been told
  * that it may exit, no new file may be on such workers alone. The worker repeats its notice with
@@ -136,13 +137,27 @@ final class Drains {
     Optional<Member> worker =
         failureDetector.workers().stream().filter(each -> each.name().equals(name)).findFirst();
     worker.ifPresent(this::add);
-    if (worker.isEmpty()) {
+    if (worker.isEmpty() && store.isLost(name)) {
+      drainLost(name, client);
+    } else if (worker.isEmpty()) {
       client.accept(Reply.badInput("no worker named " + name + " is answering; status lists them"));
     } else if (tryRelease(worker.get()).isPresent()) {
       client.accept(new Reply.Busy());
     } else {
       unconfirmed.add(new Unconfirmed(worker.get(), newStamp.getAsLong(), client));
     }
+  }
+
+  /** Its process may only be cut off, and is then drained like any other when it returns. */
+  private void drainLost(String name, Consumer<Reply> client) {
+    if (!store.forget(name)) {
+      client.accept(new Reply.Busy());
+      return;
+    }
+    failureDetector.lostWorkers().stream()
+        .filter(each -> each.name().equals(name))
+        .forEach(this::add);
+    client.accept(new Reply.Accepted());
   }
 
   /** In words that follow the worker's name; empty if it is not being drained. */

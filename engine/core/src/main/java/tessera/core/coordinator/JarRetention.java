@@ -118,12 +118,27 @@ final class JarRetention {
 
   /** Whether the jar is as safe as a record: on three controllers, or on all that are up. */
   boolean isReplicated(String digest) {
+    return isOnEnough(digest) || isOnAllThatCanHaveIt(digest, copiesOf(digest));
+  }
+
+  /**
+   * The same for the jar of a job that has been accepted. No leader removes that, so a copy counts
+   * whatever its stamp, and a new leader need not wait for the copies to get its own.
+   */
+  boolean isStillReplicated(String digest) {
+    return disksOf(digest) >= controllers.enoughDisks()
+        || isOnAllThatCanHaveIt(digest, disksOf(digest));
+  }
+
+  private boolean isOnAllThatCanHaveIt(String digest, int copies) {
     Jar jar = byDigest.get(digest);
-    return isOnEnough(digest)
-        || (jar != null
-            && copiesOf(digest) >= controllers.majority()
-            && (copiesOf(digest) >= controllers.answering()
-                || jar.unreplicatedTicks > THIRD_COPY_TICKS));
+    return jar != null
+        && copies >= controllers.majority()
+        && (copies >= controllers.answering() || jar.unreplicatedTicks > THIRD_COPY_TICKS);
+  }
+
+  private int disksOf(String digest) {
+    return controllers.holdersOf(digest, 0).size() + (store.held().containsKey(digest) ? 1 : 0);
   }
 
   List<String> digestsOfJobs() {
@@ -136,12 +151,7 @@ final class JarRetention {
   /** How many controllers' disks could be lost with no record and no job's jar lost. */
   Optional<Integer> survivableDiskLosses() {
     int disksOfJars =
-        digestsOfJobs().stream()
-            .mapToInt(
-                digest ->
-                    controllers.holdersOf(digest, 0).size()
-                        + (store.held().containsKey(digest) ? 1 : 0))
-            .reduce(Copies.ENOUGH, Math::min);
+        digestsOfJobs().stream().mapToInt(this::disksOf).reduce(Copies.ENOUGH, Math::min);
     return term.copies().map(records -> Math.clamp(disksOfJars, 1, records.disks()) - 1);
   }
 

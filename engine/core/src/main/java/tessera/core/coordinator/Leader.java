@@ -224,6 +224,7 @@ final class Leader {
     }
     retainJars();
     checkpointJars.tick();
+    jobs.underWay().forEach(job -> store.setJarIsSafe(job.metadata().id, isJarSafe(job)));
     formerJars.tick(jars::digestsOfJobs, jars::isAllOnEnoughDisks);
     drains.tick();
     backups.tick();
@@ -240,6 +241,11 @@ final class Leader {
       }
     }
     updateRequests();
+  }
+
+  private boolean isJarSafe(JobRun job) {
+    return job.metadata().spec().jarDigest().map(jars::isStillReplicated).orElse(true)
+        && !checkpointJars.isLost(job);
   }
 
   private void retainJars() {

@@ -1,5 +1,7 @@
 package tessera.core.store;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -56,7 +58,7 @@ final class Census {
           new Disk(Disks.Kind.CONTROLLER, stateOf(store, controller), Departure.NONE, false));
     }
     return new Disks(
-        disks, store.membership.copies(), store.membership.copies(), store.standIns().size());
+        disks, store.membership.copies(), store.membership.recentCopies(), store.standIns().size());
   }
 
   private static Disks.State stateOf(Store store, Member holder) {
@@ -87,7 +89,8 @@ final class Census {
     return file.holders().stream().filter(live::containsKey).map(live::get).toList();
   }
 
-  private FileCopies count(SavedFile file) {
+  /** See {@link Safety#mayRecord}. */
+  boolean mayRecord(SavedFile file) {
     if (recorded == null) {
       recorded =
           dataset.latest().stream()
@@ -95,11 +98,13 @@ final class Census {
               .map(SavedFile::name)
               .collect(Collectors.toSet());
     }
-    return new FileCopies(
-        file,
-        file.holders().stream().map(holder -> copyOn(holder, file.name())).toList(),
-        !recorded.contains(file.name()),
-        sharedStateOf(file));
+    return safety.mayRecord(of(file), !recorded.contains(file.name()));
+  }
+
+  private FileCopies count(SavedFile file) {
+    List<FileCopies.Copy> copies = new ArrayList<>(file.holders().size());
+    file.holders().forEach(holder -> copies.add(copyOn(holder, file.name())));
+    return new FileCopies(file, Collections.unmodifiableList(copies), sharedStateOf(file));
   }
 
   private FileCopies.Copy copyOn(String holder, SavedFileName file) {

@@ -86,6 +86,7 @@ public final class Dataset {
   final List<StoreCopy> storeCopies = new ArrayList<>();
 
   String stagedBy = "a restore";
+  boolean jarIsSafe = true;
 
   private final Store store;
   private final long id;
@@ -216,11 +217,22 @@ public final class Dataset {
   public boolean secure(long manifest) {
     Census census = census();
     boolean inStore = !storeCopies.isEmpty() && storeCopies.getFirst().covers(manifest);
-    boolean secure = census.safety.mayAcknowledge(census.filesOf(recorded.stream()), inStore);
+    boolean secure =
+        census.safety.mayAcknowledge(census.filesOf(recorded.stream()), inStore, jarIsSafe);
     if (!secure && storeCopies.isEmpty()) {
       repairNow(List.of());
     }
     return secure;
+  }
+
+  /** Why a recorded manifest is not {@link #secure}. */
+  public String describeWait() {
+    if (!jarIsSafe) {
+      return "the job's jar has lost a copy, and has not been saved again; the leader's log says why";
+    }
+    return storeCopy()
+        .map(StoreCopy::describeWait)
+        .orElse("a saved file is waiting for its lost copies");
   }
 
   /** The rules for its files, with the disks as they are now. */
@@ -386,8 +398,7 @@ public final class Dataset {
 
   /** Tells which files something may be confirmed on top of, as the workers are now. */
   public Predicate<Manifest.SavedFile> safeFiles() {
-    Census census = census();
-    return file -> census.safety.mayRecord(census.of(file));
+    return census()::mayRecord;
   }
 
   /** Whether some recorded file cannot be read, so that only its writer's memory has the data. */
@@ -466,7 +477,7 @@ public final class Dataset {
   /** Why there are not {@linkplain Safety#hasEnoughDisks enough disks}, and what would help. */
   public String describeLackOfDisks() {
     return "too few workers can take its %d copies%s"
-        .formatted(safety().needed(), store.describeAwaited());
+        .formatted(safety().needed(), store.membership.describeAbsent());
   }
 
   /** Whether some worker says that it cannot use its disk. */
@@ -505,6 +516,13 @@ public final class Dataset {
   boolean isHandedOver() {
     Census census = census();
     return census.filesOf(recorded.stream()).noneMatch(census.safety::awaitsHandOver);
+  }
+
+  boolean canDoWithout(String lostHolder) {
+    Census census = census();
+    return census
+        .filesOf(latest().stream())
+        .allMatch(file -> census.safety.mayDoWithout(lostHolder, file));
   }
 
   /** See {@link Safety#lastHolders}. */

@@ -44,8 +44,6 @@ record Disks(Map<String, Disk> byHolder, int replicationFactor, int recentWorker
 
   /** One disk. {@code drained} tells a drain from notice, after which the worker may return. */
   record Disk(Kind kind, State state, Departure departure, boolean drained) {
-    static final Disk WORKER = new Disk(Kind.WORKER, State.READABLE, Departure.NONE, false);
-    static final Disk CONTROLLER = new Disk(Kind.CONTROLLER, State.READABLE, Departure.NONE, false);
     static final Disk AWAY = new Disk(Kind.WORKER, State.AWAY, Departure.NONE, false);
     static final Disk LOST = new Disk(Kind.WORKER, State.LOST, Departure.NONE, false);
 

@@ -14,9 +14,8 @@ import tessera.core.store.Manifest.SavedFile;
  * stripes count for what they are worth.
  *
  * @param copies in the order of the file's holders
- * @param isNew whether no manifest that is recorded, or is being recorded, names it
  */
-record FileCopies(SavedFile file, List<Copy> copies, boolean isNew, Shared shared) {
+record FileCopies(SavedFile file, List<Copy> copies, Shared shared) {
   /** What is known of one copy. */
   enum Presence {
     /** Its holder's process has written it, or has compared it with its checksums. */

@@ -1,27 +1,30 @@
 package tessera.core.store;
 
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tessera.core.rpc.Peers;
 import tessera.core.task.Ticks;
+import tessera.protocol.Since;
 
 /**
- * The workers whose disks count, by name, and the number of copies that follows from them. Both are
- * recorded, so that no leader takes the workers that it happens to hear for the whole cluster. Runs
- * on the event loop.
+ * The workers whose disks count, by name, and the replication factor that follows from them. Both
+ * are recorded, so that no leader takes the workers that it happens to hear for the whole cluster.
+ * Runs on the event loop.
  *
  * <pre>
- * unknown --a heartbeat--> present &lt;--a heartbeat, or none--> absent
- *    ^------an operator's drain--'                                |
- *    `-----------------------------------the absence has lasted---'
+ * unknown --a heartbeat--> present &lt;--a heartbeat, or none--> away --that has lasted--> lost
+ *    ^--------a drain--------'  ^------------------a heartbeat-----------------------------|
+ *    `----------------------------------------a drain, or another has taken its place------'
  * </pre>
  *
- * <p>The number rises as soon as that many workers are present together, and falls only when too
- * few names are left. Nothing else lowers it: not a slow or broken path, not a full disk, and not a
- * job's choice of workers.
+ * <p>The factor rises as soon as that many workers are present together, up to three. Only a drain
+ * lowers it: not silence, however long, not a full disk, and not a job's choice of workers.
  */
 public final class Membership {
   /** Its key in the metadata store. */
@@ -33,8 +36,13 @@ public final class Membership {
    */
   public static final int REDIALLED_TICKS = Peers.REDIAL_TICKS + 3 * Ticks.PER_SECOND;
 
-  /** What the metadata store holds. */
-  public record Recorded(List<String> workers, int copies) {}
+  /**
+   * What the metadata store holds.
+   *
+   * @param workers those that are present or away
+   * @param copies the replication factor
+   */
+  public record Recorded(List<String> workers, int copies, @Since(11) List<String> lost) {}
 
   /**
    * For how long each has been absent. Presence takes from that, and does not clear it, or a worker
@@ -42,17 +50,26 @@ public final class Membership {
    */
   private final Map<String, Long> absentTicks = new TreeMap<>();
 
+  /** The latest last. No more are remembered than could matter to the factor. */
+  private final SequencedSet<String> lost = new LinkedHashSet<>();
+
   private Set<String> present = Set.of();
   private boolean hearsAny;
-  private int copies = 1;
+
+  /** The most that were present together, less those that have been drained since. */
+  private int size;
+
+  private int recentCopies = 1;
   private int inheritedCopies = 1;
 
   /** Takes over from an earlier leader, on a controller that has run for so many ticks. */
   void inherit(Recorded recorded, long nowTick) {
     long grace = Math.max(0, REDIALLED_TICKS - Store.GRACE_TICKS - nowTick);
     recorded.workers.forEach(name -> absentTicks.put(name, -grace));
-    copies = recorded.copies;
-    inheritedCopies = copies;
+    lost.addAll(recorded.lost);
+    size = recorded.copies < ReplicaSet.COPIES ? recorded.copies : names();
+    recentCopies = Math.clamp(absentTicks.size(), 1, recorded.copies);
+    inheritedCopies = recentCopies;
   }
 
   /** Takes the names of the live workers that stay, and of those that are drained. */
@@ -61,7 +78,15 @@ public final class Membership {
     hearsAny = !staying.isEmpty() || !drained.isEmpty();
     staying.forEach(name -> absentTicks.putIfAbsent(name, 0L));
     drained.forEach(absentTicks::remove);
+    lost.removeIf(name -> present.contains(name) || drained.contains(name));
     count();
+  }
+
+  /** An operator has drained a worker that {@link #isLost}. */
+  void remove(String worker) {
+    lost.remove(worker);
+    count();
+    inheritedCopies = Math.min(inheritedCopies, copies());
   }
 
   /** A leader that hears nobody learns nothing about any one worker. */
@@ -69,24 +94,52 @@ public final class Membership {
     if (hearsAny) {
       absentTicks.replaceAll(
           (name, ticks) -> present.contains(name) ? Math.max(0, ticks - 1) : ticks + 1);
-      absentTicks.values().removeIf(ticks -> ticks > Store.GRACE_TICKS);
+      absentTicks.forEach(
+          (name, ticks) -> {
+            if (ticks > Store.GRACE_TICKS) {
+              lost.add(name);
+            }
+          });
+      lost.forEach(absentTicks::remove);
       count();
     }
   }
 
   private void count() {
-    int kept = Math.min(copies, absentTicks.size());
-    copies = Math.clamp(Math.max(kept, present.size()), 1, ReplicaSet.COPIES);
+    size = Math.max(Math.min(size, names()), present.size());
+    while (lost.size() > Math.min(ReplicaSet.COPIES, size - present.size())) {
+      lost.removeFirst();
+    }
+    int kept = Math.min(recentCopies, absentTicks.size());
+    recentCopies = Math.clamp(Math.max(kept, present.size()), 1, ReplicaSet.COPIES);
   }
 
-  /** How many copies a file needs. */
+  private int names() {
+    return absentTicks.size() + lost.size();
+  }
+
+  /** The replication factor. */
   int copies() {
-    return copies;
+    return Math.clamp(size, 1, ReplicaSet.COPIES);
   }
 
-  /** How many it needed when this leader took over. */
+  /** What that would be without the lost workers. */
+  int recentCopies() {
+    return recentCopies;
+  }
+
+  /** What {@link #recentCopies} was when this leader took over, unless a drain has lowered it. */
   int inheritedCopies() {
     return inheritedCopies;
+  }
+
+  boolean isLost(String worker) {
+    return lost.contains(worker);
+  }
+
+  /** Whether each worker that is not lost is present. */
+  boolean isNobodyAway() {
+    return present.containsAll(absentTicks.keySet());
   }
 
   /** The workers that are present, or have not been absent for long. */
@@ -94,15 +147,20 @@ public final class Membership {
     return absentTicks.keySet();
   }
 
-  /** A few of those that are not present. */
-  List<String> absent() {
-    return absentTicks.keySet().stream()
-        .filter(name -> !present.contains(name))
-        .limit(ReplicaSet.COPIES)
-        .toList();
+  /** What ends a wait for the workers that are not present, as the rest of a sentence; or empty. */
+  String describeAbsent() {
+    List<String> absent =
+        Stream.concat(absentTicks.keySet().stream(), lost.stream())
+            .filter(name -> !present.contains(name))
+            .limit(ReplicaSet.COPIES)
+            .toList();
+    return absent.isEmpty()
+        ? ""
+        : "; waiting for %s to return. Add a worker, or drain one that is gone for good"
+            .formatted(String.join(", ", absent));
   }
 
   Recorded toRecord() {
-    return new Recorded(List.copyOf(absentTicks.keySet()), copies);
+    return new Recorded(List.copyOf(absentTicks.keySet()), copies(), List.copyOf(lost));
   }
 }

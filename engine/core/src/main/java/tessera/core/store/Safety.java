@@ -120,11 +120,13 @@ public final class Safety {
   /**
    * Whether a manifest that names the file may be recorded. A file that is recorded already may
    * have a silent holder, since {@link Repair} replaces that copy meanwhile.
+   *
+   * @param isNew whether no manifest that is recorded, or is being recorded, names it
    */
-  boolean mayRecord(FileCopies file) {
+  boolean mayRecord(FileCopies file, boolean isNew) {
     if (file.file().isShared()) {
       return file.shared() == FileCopies.Shared.PRESENT;
-    } else if (file.isNew() && data.content != Content.RECOMPUTABLE) {
+    } else if (isNew && data.content != Content.RECOMPUTABLE) {
       return file.readable() >= needed() && (file.outlivesExits() || !isOnlyOnDisks());
     }
     return file.notBad() >= needed() && file.readable() >= Math.min(2, needed());
@@ -152,9 +154,14 @@ public final class Safety {
     return holders.size() >= Math.max(kept, enough) && disks.anyRemains(holders);
   }
 
-  /** Whether the updates in a recorded manifest may be acknowledged. */
-  boolean mayAcknowledge(Stream<FileCopies> files, boolean storeHasThem) {
-    if (data.stored != Stored.NO_STORE) {
+  /**
+   * Whether the updates in a recorded manifest may be acknowledged. They cannot be read again
+   * without the job's jar.
+   */
+  boolean mayAcknowledge(Stream<FileCopies> files, boolean storeHasThem, boolean jarIsSafe) {
+    if (!jarIsSafe) {
+      return false;
+    } else if (data.stored != Stored.NO_STORE) {
       return storeHasThem;
     }
     return files.allMatch(
@@ -166,10 +173,10 @@ public final class Safety {
    * that is one of the two that may be lost.
    */
   private boolean hasAllCopies(FileCopies file) {
-    int onWorkers =
-        file.count(copy -> copy.isReadable() && copy.disk().kind() == Disks.Kind.WORKER);
     return file.readable() >= required
-        || (file.notBad() >= required && onWorkers >= Math.max(workers, 2));
+        || (file.notBad() >= required
+            && file.count(copy -> copy.isReadable() && copy.disk().kind() == Disks.Kind.WORKER)
+                >= Math.max(workers, 2));
   }
 
   /** Whether workers that stay could take over copies from holders that have given notice. */
@@ -215,6 +222,14 @@ public final class Safety {
     boolean keepsFiles = leaver.hasDeadline && tooFewStay;
     boolean done = !leaver.runsAJob && (keepsFiles ? handedOver : !leaver.holdsFiles);
     return done ? HandOver.RELEASED : HandOver.COPIED;
+  }
+
+  /**
+   * Whether the drain of a worker that has long been silent may end, as far as this file goes.
+   * Nothing can be moved off it, so the live workers must have all the copies that they can hold.
+   */
+  boolean mayDoWithout(String lostHolder, FileCopies file) {
+    return !file.file().holders().contains(lostHolder) || file.readable() >= Math.max(1, workers);
   }
 
   /** Whether a drain waits for a file that is known to be gone from every disk. */

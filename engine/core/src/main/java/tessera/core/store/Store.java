@@ -194,7 +194,8 @@ public final class Store {
             .toList();
     return new Membership.Recorded(
         files.stream().flatMap(file -> file.holders().stream()).distinct().toList(),
-        files.stream().mapToInt(file -> file.copiesWhere(_ -> true)).reduce(1, Math::max));
+        files.stream().mapToInt(file -> file.copiesWhere(_ -> true)).reduce(1, Math::max),
+        List.of());
   }
 
   public void tick() {
@@ -286,6 +287,28 @@ public final class Store {
     return verdicts;
   }
 
+  /** Says whether a job's jar has its copies, without which no update is acknowledged. */
+  public void setJarIsSafe(long job, boolean safe) {
+    Optional.ofNullable(datasets.get(job)).ifPresent(dataset -> dataset.jarIsSafe = safe);
+  }
+
+  /** Whether the worker has long been silent, and still counts as one of the cluster's. */
+  public boolean isLost(String worker) {
+    return membership.isLost(worker);
+  }
+
+  /**
+   * Stops counting a lost worker, unless some file cannot do without it. Returns whether it did.
+   */
+  public boolean forget(String lostWorker) {
+    boolean unneeded = datasets.values().stream().allMatch(each -> each.canDoWithout(lostWorker));
+    if (unneeded) {
+      membership.remove(lostWorker);
+      recordMembership();
+    }
+    return unneeded;
+  }
+
   /** Whether some file that only leavers hold is on its way to a worker that stays. */
   boolean isRescuing() {
     return anyHasNotice && datasets.values().stream().anyMatch(each -> each.repair.isRescuing());
@@ -342,7 +365,7 @@ public final class Store {
   /** New files are about to be counted, perhaps before the tick that would record their workers. */
   void beforeSaving() {
     if (recordedMembership.isEmpty()
-        || Math.min(ReplicaSet.COPIES, staying().size()) > membership.copies()) {
+        || Math.min(ReplicaSet.COPIES, staying().size()) > membership.recentCopies()) {
       updateMembership();
       recordMembershipIfDue();
     }
@@ -365,7 +388,13 @@ public final class Store {
         recordedMembership
             .map(old -> old.copies() != membership.copies() || clock.now() % Ticks.PER_SECOND == 0)
             .orElse(!datasets.isEmpty());
-    if (due && !recordedMembership.equals(Optional.of(membership.toRecord()))) {
+    if (due) {
+      recordMembership();
+    }
+  }
+
+  private void recordMembership() {
+    if (!recordedMembership.equals(Optional.of(membership.toRecord()))) {
       recordedMembership = Optional.of(membership.toRecord());
       recordMembership.accept(recordedMembership.get());
     }
@@ -409,13 +438,6 @@ public final class Store {
     return staying.size() >= ReplicaSet.COPIES
         ? List.of()
         : holders.standInsBeside(staying).stream().filter(this::canHold).toList();
-  }
-
-  String describeAwaited() {
-    List<String> absent = membership.absent();
-    return absent.isEmpty()
-        ? ""
-        : "; waiting for " + String.join(", ", absent) + " to return, or to stay away";
   }
 
   boolean isStartingUp() {

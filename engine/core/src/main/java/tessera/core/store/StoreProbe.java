@@ -65,7 +65,7 @@ final class StoreProbe {
     } else if (usable.filter(it -> !it.allWereBack && recorded.equals(Volumes.NONE)).isPresent()) {
       // After an upgrade, the workers beside the leader may well be the first to return.
       problem =
-          "too few workers are back to show that %s is the same on all; start them, or restart the leader if they are gone for good"
+          "too few workers are back to show that %s is the same on all; start them, or drain those that are gone for good"
               .formatted(location);
     } else if (usable.isPresent()) {
       return Optional.of(usable.get().volumes);
@@ -111,7 +111,7 @@ final class StoreProbe {
     if (present >= Census.disksOf(store).expectedWorkers() && check.isFoundByEnough()) {
       pass(
           attempt,
-          store.membership.absent().isEmpty() && present >= store.membership.inheritedCopies());
+          store.membership.isNobodyAway() && present >= store.membership.inheritedCopies());
     } else if (late && check.problem().isPresent()) {
       checking = Optional.empty();
       proof = Optional.empty();

@@ -56,7 +56,7 @@ public final class TopUp {
     Census census = dataset.census();
     Safety safety = census.safety;
     for (SavedFile file : files) {
-      if (!safety.mayRecord(census.of(file)) || needsRescue(census.of(file), safety)) {
+      if (!census.mayRecord(file) || needsRescue(census.of(file), safety)) {
         Copy copy = copies.computeIfAbsent(file, this::newCopy);
         List<Member> candidates = copy.withStandIns(store.staying(), safety.standInsNeeded());
         copy.advance(candidates, safety.needed(), safety::mayWriteTo);
@@ -95,7 +95,8 @@ public final class TopUp {
   /** Why it is delayed, if it is. */
   public Optional<String> problem() {
     if (!problem.isEmpty()) {
-      return Optional.of(problem + (dataset.needsStandIns() ? store.describeAwaited() : ""));
+      return Optional.of(
+          problem + (dataset.needsStandIns() ? store.membership.describeAbsent() : ""));
     } else if (store.clock.now() - begunTick < REPORTED_DELAY_TICKS) {
       return Optional.empty();
     }

@@ -1,7 +1,9 @@
 package tessera.core.worker;
 
 import java.time.Duration;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message;
@@ -22,10 +24,17 @@ final class Notice {
   /** Longer than a change of leader takes. Without a leader nothing can be handed over. */
   private static final int LEADERLESS_TICKS = 8 * Ticks.PER_SECOND;
 
-  /** The leader repeats its verdict with each heartbeat. An older one may have been withdrawn. */
+  /**
+   * The leader repeats its verdict with each heartbeat. An older one may have been withdrawn. Its
+   * age counts from the heartbeat that it answers, since it may have waited out a pause.
+   */
   private static final Duration VERDICT_LIFETIME = Duration.ofSeconds(3);
 
   private final Scheduler scheduler;
+
+  /** When each heartbeat since the notice was sent, from the last that has been answered. */
+  private final NavigableMap<Long, Long> sentNanos = new TreeMap<>();
+
   private long verdictNanos;
   private Consumer<Departure> exit = _ -> {};
   private Optional<Long> graceMillis = Optional.empty();
@@ -50,11 +59,23 @@ final class Notice {
     return graceMillis;
   }
 
+  /** A heartbeat with this number is being sent. */
+  void sending(long beat) {
+    if (graceMillis.isPresent()) {
+      sentNanos.put(beat, scheduler.nowNanos());
+    }
+  }
+
   void follow(Message.Directive directive) {
     ticksWithoutLeader = 0;
+    sentNanos.headMap(directive.route().beat()).clear();
+    Long sent = sentNanos.get(directive.route().beat());
+    if (sent == null) {
+      return;
+    }
     handOver = directive.handOver();
-    verdictNanos = scheduler.nowNanos();
-    if (handOver == HandOver.RELEASED) {
+    verdictNanos = sent;
+    if (verdict() == HandOver.RELEASED) {
       leave("it has handed over its work and its copies");
     }
   }
@@ -69,7 +90,11 @@ final class Notice {
   private void leave(String why) {
     Consumer<Departure> once = exit;
     exit = _ -> {};
+    once.accept(new Departure(why, verdict()));
+  }
+
+  private HandOver verdict() {
     boolean fresh = scheduler.nowNanos() - verdictNanos < VERDICT_LIFETIME.toNanos();
-    once.accept(new Departure(why, fresh ? handOver : HandOver.PENDING));
+    return fresh ? handOver : HandOver.PENDING;
   }
 }

@@ -102,11 +102,12 @@ public final class WorkerNode {
   }
 
   private void heartbeat() {
+    notice.sending(++beats);
     heartbeats.send(
         new Message.Heartbeat(
             settings.member(),
             environment.network().identity(),
-            ++beats,
+            beats,
             settings.pid(),
             settings.stateDirectory(),
             executors.processes(),

@@ -10,7 +10,7 @@ class MembershipTest {
   private final Membership membership = new Membership();
 
   @Test
-  void deathLowersTheCopiesOnlyOnceItHasLasted() {
+  void deathLowersTheCopiesOfResultsOnlyOnceItHasLasted() {
     assertThat(copiesAfter(1, "a", "b", "c")).isEqualTo(3);
     assertThat(copiesAfter(9, "a", "b")).isEqualTo(3);
     assertThat(copiesAfter(2, "a")).isEqualTo(2);
@@ -40,6 +40,7 @@ class MembershipTest {
     copiesAfter(1, "a", "b");
 
     assertThat(copiesAfter(1, "a", "c")).isEqualTo(2);
+    assertThat(membership.copies()).isEqualTo(2);
   }
 
   @Test
@@ -53,10 +54,53 @@ class MembershipTest {
 
   @Test
   void restartedControllerWaitsUntilEveryWorkerCouldHaveDialledIt() {
-    membership.inherit(new Membership.Recorded(List.of("a", "b", "c"), 3), 0);
+    membership.inherit(new Membership.Recorded(List.of("a", "b", "c"), 3, List.of()), 0);
 
     assertThat(copiesAfter(32, "a")).isEqualTo(3);
     assertThat(copiesAfter(2, "a")).isEqualTo(1);
+  }
+
+  @Test
+  void silenceNeverLowersTheReplicationFactorUnderAnyLeader() {
+    copiesAfter(1, "a", "b", "c");
+    copiesAfter(3600, "a");
+    Membership next = new Membership();
+    next.inherit(membership.toRecord(), Membership.REDIALLED_TICKS);
+    next.update(List.of("a"), List.of());
+
+    assertThat(membership.copies()).isEqualTo(3);
+    assertThat(next.copies()).isEqualTo(3);
+    assertThat(next.recentCopies()).isEqualTo(1);
+  }
+
+  @Test
+  void lostWorkerCountsUntilItIsDrained() {
+    copiesAfter(1, "a", "b", "c", "d");
+    copiesAfter(60, "a", "b", "c");
+    membership.update(List.of("a", "b"), List.of("c"));
+    assertThat(membership.copies()).isEqualTo(3);
+
+    membership.remove("d");
+    assertThat(membership.copies()).isEqualTo(2);
+  }
+
+  @Test
+  void workerThatHasBeenReplacedIsForgotten() {
+    copiesAfter(1, "a", "b", "c");
+    copiesAfter(60, "a", "b", "d");
+    assertThat(membership.toRecord().lost()).isEmpty();
+
+    membership.update(List.of("a", "b"), List.of("d"));
+    assertThat(membership.copies()).isEqualTo(2);
+  }
+
+  @Test
+  void onlyThreeLostWorkersAreRemembered() {
+    copiesAfter(1, "a", "b", "c", "d", "e", "f");
+    copiesAfter(60, "a");
+
+    assertThat(membership.toRecord().lost()).hasSize(3);
+    assertThat(membership.copies()).isEqualTo(3);
   }
 
   private int copiesAfter(int seconds, String... present) {
@@ -64,6 +108,6 @@ class MembershipTest {
       membership.update(List.of(present), List.of());
       membership.tick();
     }
-    return membership.copies();
+    return membership.recentCopies();
   }
 }

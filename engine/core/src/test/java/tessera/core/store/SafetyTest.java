@@ -107,8 +107,8 @@ class SafetyTest {
       String disks, Content content, Stored stored, String holders, boolean asNew, boolean asOld) {
     Safety safety = safety(disks, content, stored);
 
-    assertThat(safety.mayRecord(file(disks, holders, true, 0))).isEqualTo(asNew);
-    assertThat(safety.mayRecord(file(disks, holders))).isEqualTo(asOld);
+    assertThat(safety.mayRecord(file(disks, holders), true)).isEqualTo(asNew);
+    assertThat(safety.mayRecord(file(disks, holders), false)).isEqualTo(asOld);
   }
 
   @ParameterizedTest
@@ -124,7 +124,7 @@ class SafetyTest {
   void stripesCountForWhatTheyAreWorth(String holders, boolean safe) {
     Safety safety = safety("a b c d", Content.RECOMPUTABLE, Stored.NO_STORE);
 
-    assertThat(safety.mayRecord(file("a b c d", holders, true, 1024))).isEqualTo(safe);
+    assertThat(safety.mayRecord(file("a b c d", holders, 1024), true)).isEqualTo(safe);
   }
 
   @ParameterizedTest
@@ -132,9 +132,9 @@ class SafetyTest {
   void fileInSharedStorageMustBeThereAndOurOwn(
       FileCopies.Shared shared, boolean safe, boolean lost) {
     var saved = new Manifest.SavedFile(new SavedFileName(1, 0), List.of(), 0, 1);
-    var file = new FileCopies(saved, List.of(), true, shared);
+    var file = new FileCopies(saved, List.of(), shared);
 
-    assertThat(safety("a", Content.UPDATES, Stored.NO_STORE).mayRecord(file)).isEqualTo(safe);
+    assertThat(safety("a", Content.UPDATES, Stored.NO_STORE).mayRecord(file, true)).isEqualTo(safe);
     assertThat(file.isLost()).isEqualTo(lost);
   }
 
@@ -162,8 +162,9 @@ class SafetyTest {
       String disks, Stored stored, boolean inStore, String holders, boolean acknowledged) {
     Safety safety = safety(disks, Content.UPDATES, stored);
 
-    assertThat(safety.mayAcknowledge(Stream.of(file(disks, holders)), inStore))
+    assertThat(safety.mayAcknowledge(Stream.of(file(disks, holders)), inStore, true))
         .isEqualTo(acknowledged);
+    assertThat(safety.mayAcknowledge(Stream.of(file(disks, holders)), inStore, false)).isFalse();
   }
 
   @ParameterizedTest
@@ -265,6 +266,25 @@ class SafetyTest {
         .isEqualTo(givenUp);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # disks                 | holders      | drained
+          a b c:lost              | a b c        | true
+          a b c:lost              | a b:absent c | false
+          a b c:lost d            | a b c        | false
+          a b c:lost d            | a b d        | true
+          a:lost b:lost c:lost    | a b c        | false
+          """)
+  void lostWorkerIsDrainedOnceTheLiveOnesHaveAllThatTheyCanHold(
+      String disks, String holders, boolean drained) {
+    assertThat(
+            safety(disks, Content.UPDATES, Stored.NO_STORE).mayDoWithout("c", file(disks, holders)))
+        .isEqualTo(drained);
+  }
+
   private static Safety safety(String disks, Content content, Stored stored) {
     return new Safety(disks(disks), new Safety.Data(content, false, List.of(), stored));
   }
@@ -278,7 +298,8 @@ class SafetyTest {
     List<Disk> members =
         disks.values().stream().filter(it -> it.kind() == Kind.WORKER && !it.drained()).toList();
     long recent = members.stream().filter(it -> it.state() != State.LOST).count();
-    long standIns = disks.values().stream().filter(Disk.CONTROLLER::equals).count();
+    long standIns =
+        disks.values().stream().filter(it -> it.kind() == Kind.CONTROLLER && it.isLive()).count();
     return new Disks(
         disks, Math.clamp(members.size(), 1, 3), Math.clamp(recent, 1, 3), (int) standIns);
   }
@@ -298,15 +319,15 @@ class SafetyTest {
   }
 
   private static FileCopies file(String disks, String holders) {
-    return file(disks, holders, false, 0);
+    return file(disks, holders, 0);
   }
 
-  private static FileCopies file(String disks, String holders, boolean isNew, int cellBytes) {
+  private static FileCopies file(String disks, String holders, int cellBytes) {
     List<FileCopies.Copy> copies =
         Arrays.stream(holders.split(" ")).map(each -> copy(disks(disks), each)).toList();
     List<String> names = copies.stream().map(FileCopies.Copy::holder).toList();
     var saved = new Manifest.SavedFile(new SavedFileName(1, 0), names, cellBytes, 1 << 20);
-    return new FileCopies(saved, copies, isNew, FileCopies.Shared.NO);
+    return new FileCopies(saved, copies, FileCopies.Shared.NO);
   }
 
   private static FileCopies.Copy copy(Disks disks, String text) {

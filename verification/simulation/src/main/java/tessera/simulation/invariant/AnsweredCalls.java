@@ -3,7 +3,9 @@ package tessera.simulation.invariant;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 import java.util.function.ToLongFunction;
+import tessera.core.rpc.Permissions;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
 import tessera.protocol.Reply;
@@ -16,14 +18,20 @@ import tessera.testkit.world.Observer;
 final class AnsweredCalls implements Observer {
   private record Attempt(Machine client, long id) {}
 
-  private record Sent(String job, long afterCheckpoint) {}
+  private record Sent(String job, long afterCheckpoint, boolean onlyReads) {}
 
   private final Cluster cluster;
   private final ToLongFunction<String> recordedCheckpoint;
+  private final ObjLongConsumer<String> acknowledged;
   private final Map<Attempt, Sent> open = new HashMap<>();
   private final Map<String, Long> answeredAfter = new HashMap<>();
 
-  AnsweredCalls(Cluster cluster, ToLongFunction<String> recordedCheckpoint) {
+  /** {@code acknowledged} takes an update's job, and the checkpoint after which it was sent. */
+  AnsweredCalls(
+      Cluster cluster,
+      ToLongFunction<String> recordedCheckpoint,
+      ObjLongConsumer<String> acknowledged) {
+    this.acknowledged = acknowledged;
     this.cluster = cluster;
     this.recordedCheckpoint = recordedCheckpoint;
   }
@@ -41,11 +49,16 @@ final class AnsweredCalls implements Observer {
     Message message = Frames.decode(frame).message();
     if (message instanceof Message.ClientRequest(long id, Request.Call call)) {
       open.put(
-          new Attempt(from, id), new Sent(call.job(), recordedCheckpoint.applyAsLong(call.job())));
+          new Attempt(from, id),
+          new Sent(
+              call.job(), recordedCheckpoint.applyAsLong(call.job()), Permissions.onlyReads(call)));
     } else if (message instanceof Message.ClientReply(long id, Reply reply)) {
       Sent call = open.remove(new Attempt(to, id));
       if (call != null && reply instanceof Reply.Served) {
         answeredAfter.merge(call.job, call.afterCheckpoint, Math::max);
+        if (!call.onlyReads) {
+          acknowledged.accept(call.job, call.afterCheckpoint);
+        }
       }
     }
   }

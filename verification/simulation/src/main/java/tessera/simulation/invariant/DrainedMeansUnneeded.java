@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tessera.core.store.Manifest;
+import tessera.core.store.Membership;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
 import tessera.protocol.Reply;
@@ -21,13 +22,15 @@ import tessera.testkit.world.SimulatedProcess;
  * From when a drain is confirmed until that worker's process ends, no recorded checkpoint or
  * published table has a checkpoint file on it, whoever leads and whatever state the checkpoint's
  * job is in. The process is the one that ran when the operator asked, whether or not the leader had
- * heard of it.
+ * heard of it. The drain of a worker that the leader has recorded as lost promises none of that.
  */
 public final class DrainedMeansUnneeded extends Invariant implements Observer {
   private final Cluster cluster;
 
   private final Map<Attempt, Asked> attempts = new HashMap<>();
   private final Set<Drain> confirmed = new LinkedHashSet<>();
+
+  private List<String> lost = List.of();
 
   private record Attempt(Machine operator, long id) {}
 
@@ -76,6 +79,17 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
 
   @Override
   public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+    if (puts.containsKey(Membership.KEY)) {
+      var next = Wire.decode(Membership.Recorded.class, puts.get(Membership.KEY));
+      attempts
+          .values()
+          .removeIf(
+              asked ->
+                  lost.contains(asked.name)
+                      && !next.lost().contains(asked.name)
+                      && !next.workers().contains(asked.name));
+      lost = next.lost();
+    }
     check(puts);
   }
 

@@ -76,11 +76,13 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     repairs = new RepairCheck(cluster, damage, copies);
     world.addObserver(this);
     world.addObserver(copies);
+    var acknowledged = new AcknowledgedSurvivesTwoDisks(cluster, copies);
+    world.addObserver(acknowledged);
     answered =
         new AnsweredCalls(
             cluster,
-            job ->
-                Optional.ofNullable(byJob.get(job)).map(saved -> saved.manifest.id()).orElse(0L));
+            job -> Optional.ofNullable(byJob.get(job)).map(saved -> saved.manifest.id()).orElse(0L),
+            acknowledged::acknowledged);
     world.addObserver(answered);
   }
 

@@ -11,7 +11,6 @@ import java.util.function.Function;
 import tessera.core.rpc.Permissions;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
-import tessera.core.store.StoreCopy;
 import tessera.core.task.Ticks;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -180,12 +179,7 @@ public final class HeldReplies {
     } else if (!isDelayed()) {
       return Optional.empty();
     }
-    return Optional.of(
-        "updates are delayed: "
-            + dataset
-                .storeCopy()
-                .map(StoreCopy::describeWait)
-                .orElse("a saved file is waiting for its lost copies"));
+    return Optional.of("updates are delayed: " + dataset.describeWait());
   }
 
   private boolean isDelayed() {

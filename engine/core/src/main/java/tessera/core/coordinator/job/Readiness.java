@@ -118,7 +118,9 @@ final class Readiness {
   }
 
   private Optional<String> awaitHoldersOrDiscard() {
-    if (unreadable.isPresent()
+    if (unreadable.isPresent() && holderMayBeDialling()) {
+      return Optional.of("waiting for its workers to return");
+    } else if (unreadable.isPresent()
         && fallback.replace(unreadable.get()) == StoreFallback.Outcome.READING) {
       return unreadable.map(Readiness::readingTheStore);
     }
@@ -158,6 +160,15 @@ final class Readiness {
 
   private boolean mayBeDialling() {
     return inheritedCheckpoint && clock.now() < Membership.REDIALLED_TICKS;
+  }
+
+  /** It may have the one good copy, so the job must not go back to its store yet. */
+  private boolean holderMayBeDialling() {
+    return mayBeDialling()
+        && !metadata.checkpoint.get().stream()
+            .flatMap(manifest -> manifest.files().stream())
+            .flatMap(file -> file.holders().stream())
+            .allMatch(dataset.liveHolders()::containsKey);
   }
 
   /** The lost input is needed whether or not the holders return, so the survivors begin with it. */
