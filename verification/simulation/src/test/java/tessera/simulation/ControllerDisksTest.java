@@ -352,6 +352,25 @@ class ControllerDisksTest {
   }
 
   @Test
+  void newAddressesForTwoControllersNeedNoOperator() {
+    start(1, 3, 3);
+    serve(0);
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    Map<String, byte[]> records = cluster.ensemble().metadata();
+    KnownDisks known = Wire.decode(KnownDisks.class, records.get(KnownDisks.KEY));
+    Map<String, Long> before = new HashMap<>(known.controllers());
+    for (Machine moved : cluster.controllers().subList(0, 2)) {
+      before.put("old-" + moved.address(), before.remove(moved.address()));
+    }
+    records.put(
+        KnownDisks.KEY, Wire.encode(KnownDisks.class, new KnownDisks(before, known.workers())));
+    cluster.machines().forEach(this::revive);
+
+    assertThat(read()).isEqualTo(acknowledged);
+  }
+
+  @Test
   void recordsCannotBeAcceptedInAdvance() {
     start(1, 3, 3);
     serve(0);

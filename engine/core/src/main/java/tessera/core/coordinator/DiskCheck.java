@@ -19,9 +19,10 @@ import tessera.protocol.Message.Heartbeat;
  * as with etcd's {@code --force-new-cluster}: the controllers that are left see the same whether or
  * not the others went on without them.
  *
- * <p>Two things take the operator's place: {@link Provenance#leases}, and the absence of every
- * known disk, which shows that an operator has put a copy there. A firewall can feign the first,
- * and the copy may be old, so both count only once every known worker has shown its mark.
+ * <p>The operator is spared by {@link Provenance#leases}, and if one has evidently moved or
+ * restored the cluster: the known disks are at new addresses, or none of them is left. A firewall
+ * can feign the first, and a copy may be old, so these count only once every known worker has shown
+ * its mark.
  *
  * @param intact whether the controllers' disks alone show that nothing is missing
  * @param needsOperator whether nothing can show that
@@ -58,7 +59,10 @@ record DiskCheck(boolean intact, boolean needsOperator, List<String> workers) {
         provenance.values().stream()
             .flatMap(each -> each.leases().stream())
             .anyMatch(disks::includeAMajority);
-    boolean explained = leased || disks.areAllNew(voting, provenance.values());
+    boolean readdressed =
+        new Disks(disk -> known.controllers().containsValue(disk.getValue()), count)
+            .includeAMajority(voting);
+    boolean explained = leased || readdressed || disks.areAllNew(voting, provenance.values());
     return unnamed
         ? new DiskCheck(
             false,
