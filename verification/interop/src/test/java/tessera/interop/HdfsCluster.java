@@ -13,7 +13,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
-/** A NameNode and three DataNodes with Hadoop's own timeouts, shared by all tests in this JVM. */
+/**
+ * A NameNode and three DataNodes with Hadoop's own timeouts, shared by all tests in this JVM. The
+ * servers have a user of their own, so the tests run as an ordinary one.
+ */
 final class HdfsCluster {
   static final int DATA_NODES = 3;
   static final int BLOCK_BYTES = 1 << 20;
@@ -48,7 +51,9 @@ final class HdfsCluster {
   static int copies(String location) throws IOException {
     String path = location.substring(location.indexOf('/', "hdfs://".length()));
     URI fsck =
-        URI.create("http://127.0.0.1:%d/fsck?files=1&blocks=1&path=%s".formatted(PORT + 1, path));
+        URI.create(
+            "http://127.0.0.1:%d/fsck?user.name=superuser&files=1&blocks=1&path=%s"
+                .formatted(PORT + 1, path));
     try (InputStream report = fsck.toURL().openStream()) {
       Matcher live =
           Pattern.compile("Live_repl=(\\d+)").matcher(new String(report.readAllBytes(), UTF_8));
@@ -73,12 +78,15 @@ final class HdfsCluster {
     try {
       Path state = Machine.scratch("hdfs-state");
       Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(state)));
-      Machine.run(SCRIPT, "namenode", JARS, state.resolve("name"), NAME_NODE);
+      Machine.run(
+          asSuperuser(
+              "namenode", JARS, state.resolve("name"), NAME_NODE, "dfs.permissions.enabled=true"));
       for (Process starting :
           IntStream.range(0, DATA_NODES).mapToObj(node -> startDataNode(state, node)).toList()) {
         starting.onExit().join();
       }
-      Machine.run(SCRIPT, "wait", JARS, NAME_NODE, DATA_NODES);
+      Machine.run(asSuperuser("wait", JARS, NAME_NODE, DATA_NODES));
+      Machine.run(asSuperuser("dfs", JARS, NAME_NODE, "-chmod", "1777", "/"));
       return state;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -88,13 +96,19 @@ final class HdfsCluster {
   private static Process startDataNode(Path state, int node) {
     String address = "127.0.0.1:" + (PORT + 3 * (1 + node));
     try {
-      return Machine.command(
-              SCRIPT, "datanode", JARS, state.resolve("data-" + node), address, NAME_NODE)
+      return asSuperuser("datanode", JARS, state.resolve("data-" + node), address, NAME_NODE)
           .redirectOutput(state.resolve("start-" + node + ".log").toFile())
           .start();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static ProcessBuilder asSuperuser(Object... words) {
+    ProcessBuilder command = Machine.command(words);
+    command.command().addFirst(SCRIPT.toString());
+    command.environment().put("HADOOP_USER_NAME", "superuser");
+    return command;
   }
 
   private static void stop(Path state) {

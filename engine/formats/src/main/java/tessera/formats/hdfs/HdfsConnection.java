@@ -161,6 +161,7 @@ final class HdfsConnection implements InvocationHandler {
     List<String> favoured = near.favoured(nameNode, request.file());
     List<String> slow = slowHosts();
     LocatedBlock block = placer.place(request, favoured, known, slow);
+    copies.offered.add(block);
     // Otherwise the favoured may have been passed over only because they were excluded.
     if (known.isEmpty() && slow.isEmpty() && request.excluded().isEmpty()) {
       near.granted(favoured, block.getLocations());

@@ -28,6 +28,13 @@ final class SavedCopies {
   private static final long FIRST_PAUSE_MILLIS = 2;
   private static final long LONGEST_PAUSE_MILLIS = 500;
 
+  /** A question about a file, given its blocks. */
+  private interface Enough {
+    boolean isFor(LocatedBlocks blocks) throws IOException;
+  }
+
+  final OfferedDataNodes offered = new OfferedDataNodes();
+
   private final ClientProtocol nameNode;
   private final boolean copiesAreStated;
 
@@ -49,7 +56,7 @@ final class SavedCopies {
    */
   boolean awaitSpare(String path, int copiesAskedFor, Duration patience)
       throws IOException, InterruptedException {
-    return await(path, () -> true, () -> copiesAskedFor < 2 || hasOneDataNode(), patience);
+    return await(path, _ -> true, () -> copiesAskedFor < 2 || hasOneDataNode(), patience);
   }
 
   /**
@@ -64,7 +71,7 @@ final class SavedCopies {
       throws IOException, InterruptedException {
     return await(
         path,
-        () -> copiesAskedFor < ReplicaSet.COPIES || !threeMayAnswer(isSilent),
+        blocks -> copiesAskedFor < ReplicaSet.COPIES || !threeMayAnswer(blocks, isSilent),
         () ->
             copiesAskedFor < 2
                 || (!copiesAreStated && nameNode.getServerDefaults().getReplication() < 2),
@@ -72,10 +79,7 @@ final class SavedCopies {
   }
 
   private boolean await(
-      String path,
-      CallableRaisingIOE<Boolean> twoAreEnough,
-      CallableRaisingIOE<Boolean> oneIsEnough,
-      Duration patience)
+      String path, Enough twoAreEnough, CallableRaisingIOE<Boolean> oneIsEnough, Duration patience)
       throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     for (long pause = FIRST_PAUSE_MILLIS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
@@ -86,7 +90,7 @@ final class SavedCopies {
               .mapToInt(block -> spare(block, coding))
               .min()
               .orElse(Integer.MAX_VALUE);
-      if (spare > 1 || (spare == 1 && (coding != null || twoAreEnough.apply()))) {
+      if (spare > 1 || (spare == 1 && (coding != null || twoAreEnough.isFor(blocks)))) {
         if (blocks.locatedBlockCount() > 0) {
           mayHaveOneDataNode = false;
         }
@@ -126,18 +130,28 @@ final class SavedCopies {
     return (int) (present - Math.min(cells, coding.getNumDataUnits()));
   }
 
-  /** The NameNode takes ten minutes to give a DataNode up. It may refuse to list them. */
-  private boolean threeMayAnswer(Predicate<DatanodeInfo> isSilent) throws IOException {
+  /**
+   * The NameNode takes ten minutes to give a DataNode up. If it refuses to list them, those that it
+   * has offered stand for all, but only once it has run out of others for this file.
+   */
+  private boolean threeMayAnswer(LocatedBlocks blocks, Predicate<DatanodeInfo> isSilent)
+      throws IOException {
     try {
-      return Stream.of(nameNode.getDatanodeReport(DatanodeReportType.LIVE))
-              .filter(DatanodeInfo::isInService)
-              .filter(isSilent.negate())
-              .limit(ReplicaSet.COPIES)
-              .count()
-          == ReplicaSet.COPIES;
+      return threeAnswer(Stream.of(nameNode.getDatanodeReport(DatanodeReportType.LIVE)), isSilent);
     } catch (RemoteException _) {
-      return true;
+      // In this order, since only a DataNode that was probed is left out of the next attempt.
+      return threeAnswer(offered.all(), isSilent)
+          || !offered.hadNoThirdFor(blocks.getLocatedBlocks().getLast());
     }
+  }
+
+  private static boolean threeAnswer(Stream<DatanodeInfo> nodes, Predicate<DatanodeInfo> isSilent) {
+    return nodes
+            .filter(DatanodeInfo::isInService)
+            .filter(isSilent.negate())
+            .limit(ReplicaSet.COPIES)
+            .count()
+        == ReplicaSet.COPIES;
   }
 
   /** The report has the dead too, if the NameNode has heard of them since it started. */

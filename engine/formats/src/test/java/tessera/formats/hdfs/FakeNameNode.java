@@ -16,6 +16,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
 import org.apache.hadoop.util.DataChecksum;
 
 /** Gives each block the first three DataNodes that are not excluded, the favoured first. */
@@ -23,6 +24,7 @@ final class FakeNameNode implements InvocationHandler {
   private final List<DatanodeInfo> dataNodes;
   int abandoned;
   short defaultCopies = 3;
+  boolean isSuperuser = true;
 
   /** Where a file's one block is, each time that is asked. The last stays. */
   final Deque<LocatedBlock> reports = new ArrayDeque<>();
@@ -54,7 +56,13 @@ final class FakeNameNode implements InvocationHandler {
       case "getFileInfo" -> new HdfsFileStatus.Builder().replication(3).build();
       case "getServerDefaults" ->
           new FsServerDefaults(1, 1, 1, defaultCopies, 1, false, 0, DataChecksum.Type.CRC32C);
-      case "getDatanodeReport" -> dataNodes.toArray(DatanodeInfo[]::new);
+      case "getDatanodeReport" -> {
+        if (!isSuperuser) {
+          throw new RemoteException(
+              AccessControlException.class.getName(), "Superuser privilege is required");
+        }
+        yield dataNodes.toArray(DatanodeInfo[]::new);
+      }
       case "getBlockLocations" -> {
         LocatedBlock block = reports.size() > 1 ? reports.removeFirst() : reports.getFirst();
         yield new LocatedBlocks(1, false, List.of(block), block, true, null, null);

@@ -75,6 +75,23 @@ class SavedCopiesTest {
   }
 
   @Test
+  void ordinaryUserSavesTwoCopiesOnlyIfNoThirdDataNodeIsOfferedOrAnswers() throws Exception {
+    FakeNameNode nameNode = new FakeNameNode(a, b, c);
+    nameNode.isSuperuser = false;
+    nameNode.reports.add(on(a, b));
+    SavedCopies copies = new SavedCopies(nameNode.protocol(), false);
+
+    copies.offered.add(on(a, b, c));
+    // The cluster may have a fourth.
+    assertThat(copies.awaitIrreplaceable("/file", 3, c::equals, Duration.ZERO)).isFalse();
+    copies.offered.add(on(a, b));
+    assertThat(copies.awaitIrreplaceable("/file", 3, _ -> false, Duration.ZERO)).isFalse();
+    assertThat(copies.awaitIrreplaceable("/file", 3, c::equals, Duration.ZERO)).isTrue();
+    nameNode.reports.addFirst(on(a));
+    assertThat(copies.awaitIrreplaceable("/file", 3, c::equals, Duration.ZERO)).isFalse();
+  }
+
+  @Test
   void twoCopiesAreTooFewBehindAnotherConnector() throws Exception {
     String[] hosts = {"a", "b"};
     BlockLocation[] blocks = {new BlockLocation(hosts, hosts, 0, 1)};
