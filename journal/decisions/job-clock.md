@@ -24,6 +24,8 @@ A `recovery` event was shown up to a second before it was written. If the leader
 So the age errs by the difference between two controllers' clocks, once for each change of leader. The workers' measure of the gap remains for `lost_seconds`, and moves that time to the phase `recovery`.
 A change of phase is written within a second. A `recovery` event is written at once, and shown only then; later events wait behind it.
 
+A serving job's rounds can run again well before its updates are acknowledged, if those wait for a repair. So its `recovery` event waits for that too, and `lost_seconds` includes it (`ServingStallTest`).
+
 `CostOfFaultsTest` compares the clock with the simulator's through three leaders, and `RecoveryIT` with the wall clock.
 
 ## What is left

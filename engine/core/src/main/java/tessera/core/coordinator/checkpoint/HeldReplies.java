@@ -106,10 +106,11 @@ public final class HeldReplies {
     turnsAwayUntilTick = now + READS_ONLY_TICKS;
   }
 
-  /** Whether an update on top of the recorded checkpoint would wait for no repair. */
-  public boolean isAnswering() {
-    return dataset.storeCopy().isPresent()
-        || dataset.recorded().map(manifest -> dataset.secure(manifest.id())).orElse(true);
+  /** Whether an update on top of the recorded checkpoint would wait for a repair under way. */
+  public boolean awaitsRepair() {
+    return hasEnoughDisks
+        && dataset.storeCopy().isEmpty()
+        && dataset.recorded().filter(manifest -> !dataset.secure(manifest.id())).isPresent();
   }
 
   /** Must run whenever a manifest has been recorded, before any later one can be. */

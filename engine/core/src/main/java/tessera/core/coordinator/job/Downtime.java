@@ -22,9 +22,13 @@ final class Downtime {
   /** A move loses nothing, and a fault may. */
   private record Interruption(String cause, boolean fault, long sinceNanos) {}
 
+  /** One after which rounds run again, while a serving job's clients may still be waiting. */
+  private record Recovery(List<Field> fields, String slowestWorker, long lostSinceNanos) {}
+
   private final Scheduler scheduler;
   private final JobMetadata metadata;
   private @Nullable Interruption interruption;
+  private @Nullable Recovery unreported;
 
   /** For how long the cluster has had no leader since a term, until that has been counted. */
   private LongUnaryOperator leaderlessNanos;
@@ -93,7 +97,7 @@ final class Downtime {
     interruption = new Interruption(cause, true, sinceNanos);
   }
 
-  /** Rounds can run again. Emits an event with the length of the interruption. */
+  /** Rounds can run again. A move is reported now, and a fault by {@link #reportRecovery}. */
   void ended(String slowestWorker) {
     long leaderless = interruption == null ? 0 : countTimeWithoutALeader();
     metadata.events.forgetOutages();
@@ -108,17 +112,28 @@ final class Downtime {
       if (interruption.fault) {
         fields.add(Field.of("repeated_rounds", Math.max(0, roundReached() - round)));
         // A serving job may have been idle since its last round.
-        fields.add(
-            Field.seconds("lost_seconds", metadata.job().serves() ? nanos : lostNanos(round)));
-      }
-      if (interruption.fault) {
-        metadata.events.record("recovery", EventFields.withSlowest(fields, slowestWorker));
+        long lost = metadata.job().serves() ? nanos : lostNanos(round);
+        unreported = new Recovery(fields, slowestWorker, scheduler.nowNanos() - lost);
       } else {
         metadata.events.add("moved", EventFields.withSlowest(fields, slowestWorker));
       }
     }
     interruption = null;
     inFirstLoad = false;
+  }
+
+  /** Emits the event of a recovery that has ended, with the time that is lost until now. */
+  void reportRecovery() {
+    if (unreported != null) {
+      List<Field> fields = unreported.fields;
+      fields.add(Field.seconds("lost_seconds", scheduler.nowNanos() - unreported.lostSinceNanos));
+      metadata.events.record("recovery", EventFields.withSlowest(fields, unreported.slowestWorker));
+      unreported = null;
+    }
+  }
+
+  boolean hasUnreportedRecovery() {
+    return unreported != null;
   }
 
   /** Returns it. Leaders that did not live to see the job recover have counted none of it. */

@@ -137,6 +137,7 @@ public final class JobRun implements Launcher.Listener {
       checkpoints.calls.refuseAll(notRunning());
     }
     if (epoch != null) {
+      reportRecoveryOnceAnswering();
       attempts.noteProgress(epoch);
       checkStuckSave(epoch);
       epoch.tick().ifPresent(this::handle);
@@ -322,8 +323,17 @@ public final class JobRun implements Launcher.Listener {
       }
       attempts.epochRestored();
       downtime.ended(slowestWorker);
+      reportRecoveryOnceAnswering();
       readiness.resetTimeout();
       state = JobState.RUNNING;
+    }
+  }
+
+  /** The time for which a repair holds up a serving job's updates is lost to the fault too. */
+  private void reportRecoveryOnceAnswering() {
+    if (downtime.hasUnreportedRecovery()
+        && !(metadata.job().serves() && checkpoints.replies.awaitsRepair())) {
+      downtime.reportRecovery();
     }
   }
 
@@ -430,6 +440,7 @@ public final class JobRun implements Launcher.Listener {
   private void endEpoch() {
     if (epoch != null) {
       // Before the event that says why it ended.
+      downtime.reportRecovery();
       health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
       attempts.noteProgress(epoch);
