@@ -16,7 +16,7 @@ A URL kept the last 256 completions that finished or postponed it, however recen
 | **Above 256, note the hour and the number of marks; a day later those may go. Fail at 1,024** | Chosen |
 
 The note takes the upper half of a field whose dates have 32 bits. It is 0 in every row with up to 256 such marks, so those have the same bytes as before, and stored rows need no conversion.
-Only the chosen option was built.
+Only the chosen option was built. Noting an ordinary completion took 203 to 210 ns, and 207 to 221 before, in three alternating runs of a loop.
 
 A failure needs 1,024 marks from two periods of 25 hours, so over 500 in one of them. A row takes at most about 10 KiB, where it took 4.
 A completion without an id of its own never fails: its repeat is documented to count as new, so it is applied and not remembered.

@@ -147,9 +147,9 @@ final class BatchPath {
 
   /** Whether the name at this place is among those that give the day. */
   boolean gives(Day day, int place) {
-    return day.source == Source.NUMBERED_DAY || day.source == Source.MONTH
+    return (day.source == Source.NUMBERED_DAY || day.source == Source.MONTH)
         ? countsInCalendar(place)
-        : place >= day.from && place <= day.to;
+        : (place >= day.from && place <= day.to);
   }
 
   boolean countsInCalendar(int place) {

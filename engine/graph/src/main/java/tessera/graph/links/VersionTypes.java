@@ -15,7 +15,6 @@ import tessera.api.BadInputException;
 import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Times;
 import tessera.formats.expressions.Values;
-import tessera.formats.expressions.Values.Type;
 import tessera.formats.records.Printable;
 import tessera.protocol.Wire;
 
@@ -74,7 +73,10 @@ public final class VersionTypes {
     // Parsing a time is most of the work, so it is done once.
     Object value =
         untyped ? Times.parse(version.toString()).map(Object.class::cast).orElse(version) : version;
-    Type type = untyped && value instanceof String text ? Type.spelledBy(text) : Type.of(value);
+    Values.Type type =
+        untyped && value instanceof String text
+            ? Values.Type.spelledBy(text)
+            : Values.Type.of(value);
     Kind kind =
         switch (type) {
           case NUMBER ->
@@ -127,12 +129,12 @@ public final class VersionTypes {
     Set<String> options = new LinkedHashSet<>();
     all.examples.forEach(
         (input, kinds) -> {
-          Type type = typeOf(column, kinds);
-          if (type == Type.TEXT) {
+          Values.Type type = typeOf(column, kinds);
+          if (type == Values.Type.TEXT) {
             inputsOfText.add(input);
           }
           if (kinds.values().stream().anyMatch(Example::untyped)) {
-            boolean hasNulls = type != Type.TEXT && kinds.containsKey(Kind.MISSING);
+            boolean hasNulls = type != Values.Type.TEXT && kinds.containsKey(Kind.MISSING);
             options.add(option(hasNulls ? "TRY_" : "", column, type));
           }
         });
@@ -140,12 +142,12 @@ public final class VersionTypes {
     return new Bound(inputsOfText);
   }
 
-  private static Type typeOf(String column, Map<Kind, Example> kinds) {
+  private static Values.Type typeOf(String column, Map<Kind, Example> kinds) {
     Example unreadable = kinds.get(Kind.UNREADABLE);
     if (unreadable != null) {
       throw new BadInputException(
           "--latest-by: %s has \"%s\", which is no plain number, and is not ISO 8601; write numbers as 1234.5 and times as 2027-01-31 23:59:00+01:00, or give %s if the order of their characters is right"
-              .formatted(column, unreadable.value, option("", column, Type.TEXT)));
+              .formatted(column, unreadable.value, option("", column, Values.Type.TEXT)));
     }
     List<Example> deciding =
         kinds.values().stream()
@@ -153,22 +155,22 @@ public final class VersionTypes {
             .filter(each -> each.kind != Kind.INFINITY || kinds.containsKey(Kind.TIME))
             .toList();
     if (deciding.size() > 1) {
-      Type typed = kinds.containsKey(Kind.TIME) ? Type.TIME : Type.NUMBER;
+      Values.Type typed = kinds.containsKey(Kind.TIME) ? Values.Type.TIME : Values.Type.NUMBER;
       throw new BadInputException(
           "--latest-by: %s has both \"%s\" and \"%s\", which cannot be compared; give %s to order all as text, or %s to take the others for null"
               .formatted(
                   column,
                   deciding.get(0).value,
                   deciding.get(1).value,
-                  option("", column, Type.TEXT),
+                  option("", column, Values.Type.TEXT),
                   option("TRY_", column, typed)));
     }
     return kinds.containsKey(Kind.WORD)
-        ? Type.TEXT
-        : kinds.containsKey(Kind.TIME) ? Type.TIME : Type.NUMBER;
+        ? Values.Type.TEXT
+        : kinds.containsKey(Kind.TIME) ? Values.Type.TIME : Values.Type.NUMBER;
   }
 
-  private static String option(String prefix, String column, Type type) {
+  private static String option(String prefix, String column, Values.Type type) {
     return "--latest-by '%s%s'".formatted(prefix, Expression.cast(column, type.inSql()));
   }
 }
