@@ -29,9 +29,46 @@ public record FileInput(
    * @param separator the character between fields
    * @param comment the character that starts a comment
    * @param headerLine the line of column names, if the files keep that in a file of its own
+   * @param listSeparator what joins the targets in one field of a graph's links, or {@link
+   *     #NO_LISTS}
    */
-  public record Syntax(String separator, String comment, String headerLine) {
+  public record Syntax(String separator, String comment, String headerLine, String listSeparator) {
     public static final Syntax USUAL = new Syntax("", "", "");
+
+    /** States that each field holds one target, whatever it looks like. */
+    public static final String NO_LISTS = "none";
+
+    /** With nothing said about lists. */
+    public Syntax(String separator, String comment, String headerLine) {
+      this(separator, comment, headerLine, "");
+    }
+
+    /** What joins the targets in one field, if they are joined. */
+    public Optional<String> lists() {
+      return Optional.of(listSeparator).filter(sign -> !sign.isEmpty() && !sign.equals(NO_LISTS));
+    }
+
+    /** The same, with any {@code --list-separator}. */
+    public Syntax withListsFrom(Options options) {
+      options.describe(
+          "--list-separator", "What joins the targets within one field, such as , or @@; or none.");
+      Optional<String> given = options.optionalText("--list-separator").map(Syntax::spelt);
+      if (given.filter(sign -> !sign.matches("[^\"\\r\\n]+")).isPresent()) {
+        throw new BadInputException(
+            "--list-separator: expected text without quotes or line breaks");
+      }
+      return new Syntax(separator, comment, headerLine, given.orElse(""));
+    }
+
+    private static String spelt(String text) {
+      return switch (text) {
+        case "tab", "\\t" -> "\t";
+        case "space" -> " ";
+        case "\\001", "\\x01", "\\" + "u0001" -> "\001";
+        case "\\002", "\\x02", "\\" + "u0002" -> "\002";
+        default -> text;
+      };
+    }
 
     private static Syntax from(Options options) {
       options.describe("--separator", "The character between fields, or tab, space or \\001.");
@@ -49,13 +86,7 @@ public record FileInput(
     private static String character(Options options, String name) {
       Optional<String> given = options.optionalText(name);
       String text = given.orElse("");
-      String meant =
-          switch (text) {
-            case "tab", "\\t" -> "\t";
-            case "space" -> " ";
-            case "\\001", "\\x01", "\\" + "u0001" -> "\001";
-            default -> text;
-          };
+      String meant = spelt(text);
       if (given.isPresent() && !meant.matches("[\\p{ASCII}&&[^\\p{Alnum}\"\\r\\n\\x00]]")) {
         throw new BadInputException(
             "%s: expected one ASCII character that is no letter, digit, quote or line break, found \"%s\""
@@ -78,7 +109,9 @@ public record FileInput(
     /** Present if the first line is made of words such as {@code id} or {@code page_url}. */
     DETECTED,
     /** The first line is a record, whatever it looks like. */
-    NONE;
+    NONE,
+    /** Present only if the first line has the very names of the columns that are looked for. */
+    NAMED;
 
     /** Whether the first line is read as a record. */
     public boolean isAbsent() {
@@ -174,8 +207,12 @@ public record FileInput(
 
   /** The same, but each file has a header. */
   public FileInput withHeader() {
-    Header its = header.isAbsent() ? Header.PRESENT : header;
-    return new FileInput(locations, columns, its, csv, backslashEscapes, maxBadRecords, syntax);
+    return withHeader(header.isAbsent() ? Header.PRESENT : header);
+  }
+
+  /** The same files, with another statement about their header. */
+  public FileInput withHeader(Header other) {
+    return new FileInput(locations, columns, other, csv, backslashEscapes, maxBadRecords, syntax);
   }
 
   /** The same files, in another syntax. */
@@ -185,12 +222,15 @@ public record FileInput(
 
   /**
    * The same files and columns, with fields that are delimited and quoted as another input's are.
+   * If nothing is stated of their header, they have none if the other has none, and otherwise one
+   * that is {@link Header#NAMED}.
    */
   public FileInput withSyntaxOf(FileInput other) {
+    Header alike = other.header.isAbsent() ? other.header : Header.NAMED;
     return new FileInput(
         locations,
         columns,
-        header,
+        header == Header.ABSENT ? alike : header,
         other.csv,
         other.backslashEscapes,
         maxBadRecords,

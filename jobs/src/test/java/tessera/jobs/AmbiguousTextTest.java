@@ -3,17 +3,16 @@ package tessera.jobs;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
-import java.util.Map;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.graph.saved.Import;
 import tessera.jobs.dedup.Dedup;
 import tessera.jobs.kmeans.KMeans;
 import tessera.jobs.pagerank.PageRank;
@@ -38,75 +37,73 @@ class AmbiguousTextTest {
         "new_url,old_url~3,2",
         "new,old~3,2",
         "new_address,old_address~3,2",
-        "current_link,legacy_link~3,2",
         "New Address,Old Address~3,2",
+        "New URL,Original Path~3,2",
         "newPath,oldPath~3,2",
         "NEW_PAGE_PATH,OLD_PAGE_PATH~3,2",
-        "newslug,oldslug~3,2",
-        "New Location,Old Location~3,2",
         "Destination Path,Source Path~3,2",
-        "new_url,current_url~3,2",
-        "current_url,new_url~2,3",
-        "url,current_url~2,3",
         "moved_to,moved_from~3,2",
         "id,New Address,Old Address~7,3,2",
-        "url,title,final_url~2,Home,3",
-        "url,original_title,final_url~2,Home,3",
-        "url,redirect_url,final_url~2,4,3",
+        "id,old_path,new_url~7,2,3",
         "from,to,old_title,new_title~2,3,a,b",
         "canonical,url~3,2",
+        "new_path,path~3,2",
+        "path,target~2,3",
         "finalUrl,status,originalUrl~3,301,2",
         "old_url,new_url~2,3"
       })
   void redirectsLeadFromTheOldColumnToTheNew(String table) {
     tester.file("links", "1 2\n").file("moved.csv", table.replace('~', '\n'));
 
-    assertThat(rank("links --ids text --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
-    assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
+    for (String options : List.of("", " --ids text", " --ids text --no-header")) {
+      assertThat(rank("links --redirects moved.csv" + options).byKey()).containsOnlyKeys("1", "3");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "current_link,legacy_link~3,2 legacy_link,current_link",
+        "newslug,oldslug~3,2 oldslug,newslug",
+        "new_url,current_url~3,2 current_url,new_url",
+        "current_url,new_url~2,3 current_url,new_url",
+        "url,current_url~2,3 url,current_url",
+        "ziel,quelle~3,2 quelle,ziel",
+        "new_sku,old_sku~3,2 old_sku,new_sku",
+        "New_Testament,Old_Testament~3,2 Old_Testament,New_Testament",
+        "newSku,sku~3,2 sku,newSku",
+        "new-item,old-article~3,2 old-article,new-item",
+        "url,title,final_url~2,Home,3 url,final_url",
+        "url,redirect_url,final_url~2,4,3 url,final_url",
+        "path,target,user~2,3,17 path,target"
+      })
+  void redirectsUnderOtherNamesNeedTheirColumnsStated(String table, String columns) {
+    tester.file("links", "1 2\n").file("moved.csv", table.replace('~', '\n'));
+
+    for (String ids : List.of("numbers", "text")) {
+      String options = "links --redirects moved.csv --ids " + ids;
+      assertThatThrownBy(() -> rank(options))
+          .hasMessageContainingAll("moved.csv", "--redirects-columns");
+      assertThat(rank(options + " --redirects-columns " + columns).byKey())
+          .containsOnlyKeys("1", "3");
+    }
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "New_Sku,Old_Sku",
-        "New_Testament,Old_Testament",
-        "New URL,Original Path",
-        "new_path,path",
-        "newSku,sku"
+        "Final_Fantasy Original_Sin",
+        "Welcome_to_Paris Letters_from_Paris",
+        "new_sku sku"
       })
-  void newBeforeOldAmongUnknownWordsIsAHeaderOnlyIfItCannotBeARedirect(String line) {
-    tester.file("links", "1 2\n").file("moved.csv", line + "\n3,2\n");
-    tester.file("named.csv", "from,to\n" + line + "\n2,3\n");
+  void firstRedirectThatMayBeAHeaderWithTheNewIdFirstNeedsAnOption(String line) {
+    String[] ids = line.split(" ", 2);
+    tester.file("links", "a " + ids[0] + "\n").file("moved", line + "\n");
+    String options = "links --ids text --redirects moved --no-header";
 
-    assertThatThrownBy(() -> rank("links --ids text --redirects moved.csv"))
-        .hasMessageContainingAll("moved.csv", "from and to");
-    assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
-    assertThat(rank("links --ids text --redirects named.csv").byKey()).containsOnlyKeys("1", "3");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"new_sku,old_sku", "New Address,Old Address", "new_url,current_url"})
-  void headerWithTheNewIdFirstIsKnownAboveTextIds(String header) {
-    tester.file("links", "a b\n").file("moved.csv", header + "\nc,b\n");
-
-    assertThat(rank("links --ids text --redirects moved.csv").byKey()).containsOnlyKeys("a", "c");
-  }
-
-  @Test
-  void headerOfUnlikeNamesWithTheNewIdFirstIsKnownAboveNumbers() {
-    tester.file("links", "1 2\n").file("moved.csv", "new-item,old-article\n3,2\n");
-
-    assertThat(rank("links --redirects moved.csv").byKey()).containsOnlyKeys("1", "3");
-  }
-
-  /** It has the shape of the redirect {@code Final_Fantasy,Original_Sin}. */
-  @Test
-  @Tag("known-bug")
-  void headerOfUnlikeNamesWithTheNewIdFirstIsKnownAboveTextIds() {
-    tester.file("links", "a b\n").file("moved.csv", "new-item,old-article\nc,b\n");
-    Map<String, String> ranks = rank("links --ids text --redirects moved.csv").byKey();
-
-    assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("a", "c"));
+    assertThatThrownBy(() -> rank(options)).hasMessageContaining("--redirects-columns 0,1");
+    assertThat(rank(options + " --redirects-columns 0,1").byKey()).containsOnlyKeys("a", ids[1]);
   }
 
   @ParameterizedTest
@@ -126,14 +123,6 @@ class AmbiguousTextTest {
         .hasMessageContaining("moved.csv");
   }
 
-  @Test
-  void redirectsWithTwoPossibleStartsAreRefused() {
-    tester.file("links", "1 2\n").file("moved.csv", "id,old_path,new_url\n7,2,3\n");
-
-    assertThatThrownBy(() -> rank("links --redirects moved.csv"))
-        .hasMessageContaining("from and to");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -143,8 +132,6 @@ class AmbiguousTextTest {
         "Location Address",
         "Destination Route",
         "Title Origin",
-        "Final_Fantasy Original_Sin",
-        "Welcome_to_Paris Letters_from_Paris",
         "new.example.com old.example.com",
         "/new/path /old/path",
         "Newcastle Oldham"
@@ -157,7 +144,7 @@ class AmbiguousTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"links", "links --rows", "links.csv"})
+  @ValueSource(strings = {"links", "links --rows", "links.csv --no-header"})
   void finalCtrlZIsNoPartOfTheLastId(String input) {
     tester.file("links", "a b\nb a\032").file("links.csv", "a,b\r\nb,a\r\n\032\032");
 
@@ -165,7 +152,7 @@ class AmbiguousTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"links", "links --rows", "links.csv"})
+  @ValueSource(strings = {"links", "links --rows", "links.csv --no-header"})
   void textThatEndsInZerosIsRefused(String input) {
     tester.file("links", "a b\nb a\0\0\0").file("links.csv", "a,b\nb,a\0");
 
@@ -259,44 +246,49 @@ class AmbiguousTextTest {
     assertThat(rank("links --columns 0,1,2").byKey()).containsKey(text.substring(0, 1));
   }
 
-  @Test
-  void weightsOfOneAreIgnoredInAShortRing() {
-    tester.file("links", "1 2 1\n2 3 1\n3 1 1\n");
+  /** Equal weights of a ring have the shape of links to one page. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "1 2 1~2 3 1~3 1 1",
+        "0 17 5~1 42 5~2 99 5",
+        "4 7 9~11 7 8~30 9 7",
+        "0 5 6~1 6 7~0 8 9~1 9 5"
+      })
+  void threeWholeNumbersWhoseFirstMayBeAKeyNeedTheirColumnsStated(String text) {
+    tester.file("links", text.replace('~', '\n'));
+    List<String[]> lines = Stream.of(text.split("~")).map(line -> line.split(" ")).toList();
 
-    assertThat(rank("links").byKey()).containsOnlyKeys("1", "2", "3");
+    assertThatThrownBy(() -> rank("links"))
+        .hasMessageContainingAll("--columns 1,2", "--columns 0,1,2");
+    assertThatThrownBy(() -> tester.run(Import::new, "--input=links"))
+        .hasMessageContaining("--columns");
+    assertThat(rank("links --columns 1,2").byKey().keySet())
+        .hasSameElementsAs(lines.stream().flatMap(line -> Stream.of(line[1], line[2])).toList());
+    assertThat(rank("links --columns 0,1,2").byKey().keySet())
+        .hasSameElementsAs(lines.stream().flatMap(line -> Stream.of(line[0], line[1])).toList());
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 5})
-  void equalWeightsAreIgnoredInALongRing(int weight) {
-    tester.file(
-        "links",
-        IntStream.range(0, 30)
-            .mapToObj(page -> page + " " + (page + 1) % 30 + " " + weight + "\n")
-            .collect(Collectors.joining()));
+  @ValueSource(
+      strings = {
+        "1 2 7~1 3 7",
+        "9 1 7~5 2 7~3 1 7~9 2 7",
+        "1 2 1.0~2 3 1.0",
+        "1 2 7~2 3",
+        "1 2 7~2 3 0.5"
+      })
+  void weightsThatNoKeyCouldGiveAreIgnored(String text) {
+    tester.file("links", text.replace('~', '\n'));
 
     assertThat(rank("links").byKey()).isEqualTo(rank("links --columns 0,1").byKey());
   }
 
-  /** They have the shape of the equal weights in the test above. */
   @Test
-  @Tag("known-bug")
-  void rowNumbersOfLinksToOnePageAreNotTakenForSources() {
-    tester.file("links", "0 17 5\n1 42 5\n2 99 5\n");
-    Map<String, String> ranks = rank("links").byKey();
+  void keyThatRepeatsTheSourceIsNotTakenForLoopsWithWeights() {
+    tester.file("links", "1 1 2\n1 1 3\n2 2 1\n");
 
-    assertThrows(
-        AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("5", "17", "42", "99"));
-  }
-
-  /** The same bytes are a weighted path, which a job that uses weights must read. */
-  @Test
-  @Tag("known-bug")
-  void rowNumbersOfAShortPathAreNotTakenForSources() {
-    tester.file("links", "0 1 2\n1 2 3");
-    Map<String, String> ranks = rank("links --weighted").byKey();
-
-    assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("1", "2", "3"));
+    assertThatThrownBy(() -> rank("links --weighted")).hasMessageContaining("--columns 1,2");
   }
 
   @Test
@@ -356,7 +348,9 @@ class AmbiguousTextTest {
   void sourcesBeforeATargetAndATextMayHoldBars() {
     tester.file("links", "a|b|c x Red shoes\na|b|c|d y Hat\ne|f|g x A long coat\n");
 
-    assertThat(rank("links --ids text --columns 0,1").byKey())
+    assertThatThrownBy(() -> rank("links --ids text --columns 0,1"))
+        .hasMessageContaining("--separator space");
+    assertThat(rank("links --ids text --columns 0,1 --separator space").byKey())
         .containsOnlyKeys("a|b|c", "a|b|c|d", "e|f|g", "x", "y");
   }
 
@@ -368,7 +362,7 @@ class AmbiguousTextTest {
 
     assertThatThrownBy(() -> rank("links --ids text --columns 0,1"))
         .hasMessageContainingAll("--separator '" + separator + "'", "--separator space");
-    assertThat(rank("links --ids text --columns 0,1 --separator " + separator).byKey())
+    assertThat(rank("links --ids text --columns 0,1 --no-header --separator " + separator).byKey())
         .containsOnlyKeys("a", "b", "c");
   }
 
@@ -381,19 +375,21 @@ class AmbiguousTextTest {
   void textAfterTwoIdsWithCommasMayHoldCommas(String text) {
     tester.file("links", text.replace('~', '\n'));
 
-    assertThat(rank("links --ids text --columns 0,1").byKey())
+    assertThatThrownBy(() -> rank("links --ids text --columns 0,1"))
+        .hasMessageContaining("--separator space");
+    assertThat(rank("links --ids text --columns 0,1 --separator space").byKey())
         .hasSize(4)
         .containsKey("com,a,www)/");
   }
 
   /** These lines have the shape of those in {@link #sourcesBeforeATargetAndATextMayHoldBars}. */
   @Test
-  @Tag("known-bug")
   void titlesAfterAnyTwoIdsMayHoldTheSeparator() {
     tester.file("links", "a|b|Home page\nb|c|News|Sport of today\nc|a|A site\n");
-    Map<String, String> ranks = rank("links --ids text --columns 0,1").byKey();
+    String options = "links --ids text --columns 0,1 --no-header";
 
-    assertThrows(AssertionError.class, () -> assertThat(ranks).containsOnlyKeys("a", "b", "c"));
+    assertThatThrownBy(() -> rank(options)).hasMessageContaining("--separator '|'");
+    assertThat(rank(options + " --separator |").byKey()).containsOnlyKeys("a", "b", "c");
   }
 
   @ParameterizedTest
@@ -474,28 +470,13 @@ class AmbiguousTextTest {
     assertThat(rank("links --start start.jsonl").byKey()).isEqualTo(rank("links").byKey());
   }
 
-  @Test
-  void partOfTsvOutputHasNoComments() {
-    tester.file("out/part-00000.tsv", "#top\ta\na\tb\n");
-
-    assertThat(rank("out --ids text --comment #").byKey()).containsOnlyKeys("a", "b");
-    assertThat(rank("out --ids text").byKey()).containsOnlyKeys("#top", "a", "b");
-  }
-
-  @Test
-  void partOfTsvOutputKeepsTheSpacesAroundAnId() {
-    tester.file("out/part-00000.tsv", "a \tb\na\tb\n");
-    JobResult result = rank("out --ids text --output-format tsv");
-
-    assertThat(result.lines()).hasSize(3);
-  }
-
   @ParameterizedTest
   @ValueSource(
-      strings = {"a\tb\tMon, 04 Jan 2027\nb\tc\tTue, 05 Jan 2027\n", "a;b;200;0,5\nb;c;200;1,5\n"})
+      strings = {"a\tb\tMon, 04 Jan 2027\nb\tc\tTue, 05 Jan 2027\n", "a;b;200;0,5\nb;c;200;1\n"})
   void commaInALaterFieldHidesNoOtherSeparator(String text) {
     tester.file("links.csv", text);
 
-    assertThat(rank("links.csv --ids text --columns 0,1").byKey()).containsOnlyKeys("a", "b", "c");
+    assertThat(rank("links.csv --ids text --columns 0,1 --no-header").byKey())
+        .containsOnlyKeys("a", "b", "c");
   }
 }

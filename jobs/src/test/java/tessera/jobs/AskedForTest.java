@@ -130,11 +130,14 @@ class AskedForTest {
     tester
         .file("links.csv", "a,b\nb,\"c\nd\"\nb,e\tf\n")
         .file("latin", "a b\nb caf\u00e9\n".getBytes(ISO_8859_1));
-    assertThatThrownBy(() -> rank("links.csv --ids text"))
+    assertThatThrownBy(() -> rank("links.csv --no-header --ids text"))
         .hasMessageContainingAll("links.csv:2", "line break");
-    assertThat(rank("links.csv --ids text --max-bad-records 2 --output-format tsv").byKey())
+    assertThat(
+            rank("links.csv --no-header --ids text --max-bad-records 2 --output-format tsv")
+                .byKey())
         .containsOnlyKeys("a", "b");
-    assertThat(rank("links.csv --ids text --output-format parquet").rounds()).isEqualTo(30);
+    assertThat(rank("links.csv --no-header --ids text --output-format parquet").rounds())
+        .isEqualTo(30);
     assertThatThrownBy(() -> rank("latin --ids text --output-format parquet"))
         .hasMessageContainingAll("latin:2", "UTF-8");
     assertThat(rank("latin --ids text").lines()).hasSize(3);
@@ -178,7 +181,7 @@ class AskedForTest {
   void listsOfTargetsAreSplit(String text, String options) {
     tester.file("rows", text.replace('~', '\n')).file("plain.tsv", "a\tb\na\tc c\nb\ta\n");
     assertThat(rank("rows --ids text " + options).lines().toString().replace('_', ' '))
-        .isEqualTo(rank("plain.tsv --ids text").lines().toString());
+        .isEqualTo(rank("plain.tsv --no-header --ids text").lines().toString());
   }
 
   @Test
@@ -198,11 +201,12 @@ class AskedForTest {
   void aSpaceInAListOfIdsNeverNamesAnotherPageUnnoticed() {
     tester.file("links", "a,b\n\"c \",b\nc,b\n").file("bare", "c \n").file("quoted", "\"c \"\n");
     for (String option : List.of("--removed", "--seeds")) {
-      assertThatThrownBy(() -> rank("links --csv --ids text " + option + " bare"))
+      assertThatThrownBy(() -> rank("links --csv --no-header --ids text " + option + " bare"))
           .hasMessageContainingAll("bare:1", "no space at either end")
           .hasMessageNotContaining("--max-bad-records");
     }
-    assertThat(rank("links --csv --ids text --removed quoted --output-format tsv").byKey())
+    assertThat(
+            rank("links --csv --no-header --ids text --removed quoted --output-format tsv").byKey())
         .containsOnlyKeys("a", "b", "c");
   }
 
@@ -224,15 +228,14 @@ class AskedForTest {
         .file("commented", "# links\nfrom to\na b\n");
     assertThatThrownBy(() -> rank("titled.tsv --ids text --header"))
         .hasMessageContaining("looks like a header");
-    assertThatThrownBy(() -> rank("commented --ids text"))
-        .hasMessageContaining("looks like a header");
-    assertThat(rank("commented --ids text --columns 0,1").lines()).hasSize(4);
+    assertThatThrownBy(() -> rank("commented --ids text")).hasMessageContaining("--no-header");
+    assertThat(rank("commented --ids text --no-header").lines()).hasSize(4);
   }
 
   @Test
   void anIdOfASavedGraphThatTheOutputCannotHoldIsFoundBeforeItIsLoaded() {
     tester.file("links.csv", "a,b\nb,\"c\td\"\n").file("changes", "b a\n");
-    JobResult saved = tester.run(Import::new, "--input=links.csv", "--ids=text");
+    JobResult saved = tester.run(Import::new, "--input=links.csv", "--no-header", "--ids=text");
     saved.fileNames().forEach(name -> tester.file("graph/" + name, saved.file(name)));
     assertThatThrownBy(() -> rank("graph --output-format tsv"))
         .hasMessageContainingAll("/graph: expected ids without a tab", "c\td");

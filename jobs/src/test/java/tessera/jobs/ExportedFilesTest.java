@@ -42,7 +42,7 @@ class ExportedFilesTest {
   void quotesThatAWriterOfTsvAddedAreNoPartOfAnId(String name) {
     tester.file(name, "a\tb\n".repeat(70) + "'#c'\t'd#e'\r\na\t'''f''_g'\n".replace('\'', '"'));
 
-    assertThat(rank(name)).containsOnlyKeys("a", "b", "#c", "d#e", "\"f\"_g");
+    assertThat(rank(name + " --no-header")).containsOnlyKeys("a", "b", "#c", "d#e", "\"f\"_g");
   }
 
   @ParameterizedTest
@@ -51,7 +51,7 @@ class ExportedFilesTest {
     String id = spelling.replace('\'', '"');
     tester.file("links.tsv", "a\t" + id + "\n");
 
-    assertThat(rank("links.tsv")).containsOnlyKeys("a", id);
+    assertThat(rank("links.tsv --no-header")).containsOnlyKeys("a", id);
   }
 
   @ParameterizedTest
@@ -59,8 +59,9 @@ class ExportedFilesTest {
   void emptyStringIsNoPage(String name) {
     tester.file(name, "a\tb\nb\t\"\"\r\n\"\"\tc\n");
 
-    assertThatThrownBy(() -> rank(name)).hasMessageContaining(":2: expected an id");
-    assertThat(rank(name + " --max-bad-records 2")).containsOnlyKeys("a", "b");
+    assertThatThrownBy(() -> rank(name + " --no-header"))
+        .hasMessageContaining(":2: expected an id");
+    assertThat(rank(name + " --no-header --max-bad-records 2")).containsOnlyKeys("a", "b");
   }
 
   @Test
@@ -77,13 +78,14 @@ class ExportedFilesTest {
     assertThat(rank("links.tsv --header --where rel=''")).containsOnlyKeys("a", "b");
   }
 
+  /** Only its manifest says that a file is the output of a job. */
   @Test
-  void quotesStayInTheOutputOfAJob() {
+  void filesThatAreOnlyNamedAsPartsAreUnquoted() {
     tester.file("part-00000.tsv", "a\t\"#1\"\n").file("part-00001", "a \"#1\"\n");
 
-    assertThat(rank("part-00000.tsv")).containsOnlyKeys("a", "\"#1\"");
-    assertThat(rank("part-00001")).containsOnlyKeys("a", "\"#1\"");
-    assertThat(rank("part-00001 --rows")).containsOnlyKeys("a", "\"#1\"");
+    assertThat(rank("part-00000.tsv")).containsOnlyKeys("a", "#1");
+    assertThat(rank("part-00001")).containsOnlyKeys("a", "#1");
+    assertThat(rank("part-00001 --rows")).containsOnlyKeys("a", "#1");
   }
 
   @ParameterizedTest
@@ -110,7 +112,7 @@ class ExportedFilesTest {
             .replace('\'', '"')
             .replace('~', '\\'));
 
-    assertThat(rank("links.tsv" + rows))
+    assertThat(rank("links.tsv --no-header" + rows))
         .containsOnlyKeys("a", "b", "\"c\"_d", "e\"\\", "\"f\\\"", "\"g\\\\h\"", "i\\\"j");
   }
 
@@ -118,10 +120,8 @@ class ExportedFilesTest {
   void quotesInRowsMayEncloseSeveralTargets() {
     tester.file("rows.tsv", "a\tb\n~#c~\t~d#e b~\r\nb\t~~~#f~~~\t~g~ ~h#~\n".replace('~', '"'));
     tester.file("plain", "a b\n#c d#e b\nb '''#f''' 'g' h#\n".replace('\'', '"'));
-    tester.file("part-00000.tsv", "a\t\"#1\"\n");
 
     assertThat(rank("rows.tsv --rows")).isEqualTo(rank("plain --rows --comment %"));
-    assertThat(rank("part-00000.tsv --rows")).containsOnlyKeys("a", "\"#1\"");
   }
 
   @Test
@@ -137,7 +137,8 @@ class ExportedFilesTest {
     tester.file("bad.tsv", "'a'\t'b'\n''\t'c'\n".replace('\'', '"'));
 
     assertThat(rank("rows.tsv --rows")).containsOnlyKeys("a", "b", "c");
-    assertThatThrownBy(() -> rank("bad.tsv --rows")).hasMessageContaining("a page before");
+    assertThatThrownBy(() -> rank("bad.tsv --rows --no-header"))
+        .hasMessageContaining("a page before");
   }
 
   @Test

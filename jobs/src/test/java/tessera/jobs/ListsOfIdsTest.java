@@ -56,7 +56,7 @@ class ListsOfIdsTest {
   @Test
   void earlierRanksMayBePaddedAsTheEdgesAre() {
     tester.file("links.tsv", "a \tb\n").file("ranks.tsv", "a \t0.9\n b\t0.1\n");
-    assertThat(rank("links.tsv --ids text --start ranks.tsv").notes())
+    assertThat(rank("links.tsv --no-header --ids text --start ranks.tsv").notes())
         .anyMatch(note -> note.contains("0 of 2 pages are new"));
   }
 
@@ -65,7 +65,7 @@ class ListsOfIdsTest {
   void removedPagesAndSeedsAreReadAsCsvAsTheEdgesAre(String suffix, String option) {
     String page = "\"a,\\\\z\"";
     tester.file("links" + suffix, page + ",b\nc,b\n").file("list" + suffix, page + "\n");
-    String links = "links" + suffix + " --ids text " + option;
+    String links = "links" + suffix + " --no-header --ids text " + option;
     assertThat(rank(links + " --removed list" + suffix).byKey()).containsOnlyKeys("b", "c");
     assertThat(rank(links + " --seeds list" + suffix).byKey()).containsEntry("c", "0.0");
   }
@@ -92,10 +92,12 @@ class ListsOfIdsTest {
     tester
         .file("links", "src,dst\n1,2\n3,2\n")
         .file("gone", "# gone\n1\n")
-        .file("named", "id\n1\n");
+        .file("named", "id\n1\n")
+        .file("titled", "Gone\n1\n");
     assertThat(rank("links --csv --header --removed gone").byKey()).containsOnlyKeys("2", "3");
-    assertThatThrownBy(() -> rank("links --csv --header --removed named"))
-        .hasMessageContaining("named:1")
+    assertThat(rank("links --csv --header --removed named").byKey()).containsOnlyKeys("2", "3");
+    assertThatThrownBy(() -> rank("links --csv --header --removed titled"))
+        .hasMessageContaining("titled:1")
         .hasMessageNotContaining("--header");
   }
 

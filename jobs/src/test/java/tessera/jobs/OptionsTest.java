@@ -56,6 +56,7 @@ class OptionsTest {
       case FORCE_CSV -> "--csv";
       case CSV_ESCAPE -> "--csv-escape=backslash";
       case SEPARATOR -> "--separator=:";
+      case LIST_SEPARATOR -> "--list-separator=@@";
       case COMMENT -> "--comment=%";
       case ROWS -> "--rows";
       case SKIP_IF -> "--skip-if=2";
@@ -75,6 +76,7 @@ class OptionsTest {
     "FORCE_CSV,   . . R R R R R",
     "CSV_ESCAPE,  R . R R R R R",
     "SEPARATOR,   . . R R R R R",
+    "LIST_SEPARATOR, . . . R . R R",
     "COMMENT,     . . R R R R R",
     "ROWS,        . R R R R R R",
     "SKIP_IF,     . . . R . R R",
@@ -94,11 +96,13 @@ class OptionsTest {
     assertThat(found).isEqualTo(refused);
   }
 
-  /** These few lines have no quotes or comments, and are CSV or not whatever they are called. */
+  /**
+   * These few lines have no quotes, lists or comments, and are CSV or not whatever they are called.
+   */
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"CSV_ESCAPE", "COMMENT", "FORCE_CSV"})
+      names = {"CSV_ESCAPE", "LIST_SEPARATOR", "COMMENT", "FORCE_CSV"})
   void anOptionThatIsNotRefusedHasAnEffect(FormatOption option) {
     for (String kind : KINDS) {
       if (kind.endsWith(".parquet") && option != FormatOption.COLUMNS) {
@@ -129,13 +133,14 @@ class OptionsTest {
                 .run(PageRank::new, "--input=flows.csv", "--header", "--ids=text", "--weighted")
                 .notes())
         .containsExactly(
-            "Loading /shared/flows.csv: source \"srchost\", target \"dsthost\", weight \"weight\"");
+            "Loading /shared/flows.csv: source \"srchost\", target \"dsthost\", weight \"weight\" (read as with --csv --separator ',' --header)");
     for (String ids : List.of("--ids=numbers", "--ids=text")) {
       assertThat(tester.run(PageRank::new, "--input=a.parquet", "--columns=1,0", ids).notes())
           .containsExactly("Loading /shared/a.parquet: source \"value\", target \"id\"");
     }
     assertThat(tester.run(PageRank::new, "--input=text", "--columns=1,0").notes())
-        .containsExactly("Loading /shared/text: source column 1, target column 0");
+        .containsExactly(
+            "Loading /shared/text: source column 1, target column 0 (read as with --separator space --no-header)");
   }
 
   private String outcome(String input, String... options) {

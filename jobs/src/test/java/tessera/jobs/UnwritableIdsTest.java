@@ -26,7 +26,7 @@ class UnwritableIdsTest {
 
   @Test
   void idIsFoundInAGraphThatDoesNotRecordIt() {
-    JobResult saved = tester.run(Import::new, "--input=links.csv", "--ids=text");
+    JobResult saved = tester.run(Import::new, "--input=links.csv", "--no-header", "--ids=text");
     // Release 0.1.0 wrote all files but this.
     saved.fileNames().stream()
         .filter(name -> !name.equals("unwritable-ids"))
@@ -37,7 +37,7 @@ class UnwritableIdsTest {
 
   @Test
   void idIsFoundIfTheChangesDoNotDropIt() {
-    JobResult saved = tester.run(Import::new, "--input=links.csv", "--ids=text");
+    JobResult saved = tester.run(Import::new, "--input=links.csv", "--no-header", "--ids=text");
     saved.fileNames().forEach(name -> tester.file("graph/" + name, saved.file(name)));
     tester.file("changes", "a e\n");
 

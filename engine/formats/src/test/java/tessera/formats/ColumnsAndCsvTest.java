@@ -97,7 +97,7 @@ class ColumnsAndCsvTest {
         .hasMessageContaining("16 KiB");
     assertThatThrownBy(() -> texts("a.csv", "", "Src,Dst~a,b", 100))
         .hasMessageContaining("add --header");
-    assertThat(texts("a.csv", "--columns 0,1", "src,dst~#a,\"\"", 100).lines())
+    assertThat(texts("a.csv", "--no-header", "src,dst~#a,\"\"", 100).lines())
         .containsExactly("src|dst|1.0", "#a||1.0");
   }
 
@@ -118,15 +118,15 @@ class ColumnsAndCsvTest {
   @Test
   void sparksCsvIsReadByTheOptionThatItsErrorNames() throws IOException {
     String text = "a,\"say \\\"b\\\"\"~\"c\\\\,\",d\\e";
-    assertThatThrownBy(() -> texts("a.csv", "", text, 100))
+    assertThatThrownBy(() -> texts("a.csv", "--no-header", text, 100))
         .hasMessageContaining("--csv-escape backslash")
         .hasMessageNotContaining("--max-bad-records");
-    assertThat(texts("a.csv", "--csv-escape backslash", text, 5).lines())
+    assertThat(texts("a.csv", "--no-header --csv-escape backslash", text, 5).lines())
         .containsExactly("a|say \"b\"|1.0", "c\\,|d\\e|1.0");
   }
 
   @ParameterizedTest
-  @CsvSource({"a,,1 2~3 4 5,1", "a,,1 2 5,1", "a,--header,u v w~1 2 5,1", "a,,1 2~3 4,0"})
+  @CsvSource({"a,,1 2~3 4 5,1", "a,,1 2 5~1 3 5,1", "a,--header,u v w~1 2 5,1", "a,,1 2~3 4,0"})
   void aWeightThatIsIgnoredIsMentioned(String name, String options, String text, int notes)
       throws IOException {
     FileInput input = input(name, options);
@@ -167,7 +167,11 @@ class ColumnsAndCsvTest {
     }
     for (int splitBytes : new int[] {400_001, 1 << 30}) {
       Read.Result read =
-          texts("a.csv", "--columns 0,2 --max-bad-records 1M", text.toString(), splitBytes);
+          texts(
+              "a.csv",
+              "--no-header --columns 0,2 --max-bad-records 1M",
+              text.toString(),
+              splitBytes);
       assertThat(read.lines().equals(expected)).isTrue();
       assertThat(read.summary().badRecords().count()).isEqualTo(unclosed);
     }

@@ -85,9 +85,11 @@ class FastPathsTest {
                           <= 3)
               .limit(30)
               .toList();
-      assertThat(read(name, lines, EdgeOptions.NONE, 1 << 20))
+      // Two tabs in the first line would otherwise bind tabs alone.
+      String blanks = name.equals("a") ? "--separator=space" : "--no-header";
+      assertThat(read(name, lines, EdgeOptions.NONE, 1 << 20, blanks))
           .as("%s", lines)
-          .isEqualTo(read(name, lines, EdgeOptions.NONE, 1 << 20, "--columns=0,1,2"));
+          .isEqualTo(read(name, lines, EdgeOptions.NONE, 1 << 20, "--columns=0,1,2", blanks));
     }
   }
 

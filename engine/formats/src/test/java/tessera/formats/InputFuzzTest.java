@@ -200,6 +200,7 @@ class InputFuzzTest {
         Read.input(
             name,
             "--columns=1,0",
+            "--no-header",
             "--max-bad-records=1M",
             name.endsWith(".csv") ? "--separator=," : "--separator=space");
     for (long splitBytes : new long[] {1 << 20, 1 + bytes.length / 5}) {

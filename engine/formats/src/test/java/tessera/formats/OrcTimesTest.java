@@ -95,11 +95,6 @@ class OrcTimesTest {
         files.split(FileInput.of(file.toString()), Long.MAX_VALUE),
         new RecordSink() {
           @Override
-          public TextLayout textLayout() {
-            return TextLayout.WORDS;
-          }
-
-          @Override
           public Selection select(Schema schema) {
             return new Selection(List.of(0), 0, 1, 1, "");
           }

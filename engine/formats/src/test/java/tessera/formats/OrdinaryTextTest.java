@@ -87,8 +87,8 @@ class OrdinaryTextTest {
 
   static Stream<Arguments> doubtful() {
     return Stream.of(
-        arguments("a.tsv", "", "a\tb~b\t\\N", "\\N stands for null"),
-        arguments("a.csv", "", "a,b~\\N,b", "\\N stands for null"),
+        arguments("a.tsv", "--no-header", "a\tb~b\t\\N", "\\N stands for null"),
+        arguments("a.csv", "--no-header", "a,b~\\N,b", "\\N stands for null"),
         arguments("a.csv", "", "a,\"[\"\"b\"\",\"\"c\"\"]\"", "not a list"),
         arguments("a.csv", "", "a,\"['b']\"", "not a list"),
         arguments("a.csv", "", "a,[]", "not a list"),
@@ -96,7 +96,8 @@ class OrdinaryTextTest {
         arguments("a.tsv", "", "a\t[http://b/]", "not a list"),
         arguments("a", "", "% directed~a b", "--comment '%'"),
         arguments("a.csv", "", "source_url,target_url~a,b", "--header"),
-        arguments("a.csv", "", "a;b;0,5~b;c;1,5", "weight"),
+        arguments("a.csv", "", "a;b;0,5~b;c;1,5", "--separator ';'"),
+        arguments("a.csv", "--separator ; --no-header", "a;b;0,5~b;c;1,5", "weight"),
         arguments("a.json", "", "[{\"src\":1,\"dst\":2}]", "one whole object on each"),
         arguments("a.json", "", "{~\"src\":1,\"dst\":2~}", "one whole object on each"),
         arguments("a.jsonl", "", "{\"src\":1,\"dst\":2}~{\"src\":1,", "a.jsonl:2: expected JSON"),

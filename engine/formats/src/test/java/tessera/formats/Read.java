@@ -56,7 +56,7 @@ final class Read {
     EdgeReader source = Storage.links(files);
     List<String> lines = new ArrayList<>();
     ReadSummary summary = ReadSummary.EMPTY;
-    for (Split split : source.split(input, splitBytes)) {
+    for (Split split : source.bind(input, source.split(input, splitBytes), columns, false)) {
       EdgeReader.Sink sink =
           (sources, targets, weights, count) -> {
             for (int i = 0; i < count; i++) {
@@ -75,7 +75,8 @@ final class Read {
     EdgeReader source = Storage.links(files);
     List<String> lines = new ArrayList<>();
     ReadSummary summary = ReadSummary.EMPTY;
-    for (Split split : source.split(input, splitBytes)) {
+    for (Split split :
+        source.bind(input, source.split(input, splitBytes), Columns.WEIGHTED_LINKS, true)) {
       EdgeReader.TextSink sink =
           edges -> {
             for (int i = 0; i < edges.count(); i++) {
@@ -97,7 +98,8 @@ final class Read {
     LinkRules rules = LinkRules.from(new Arguments(List.of(options), "/"));
     EdgeOptions how = EdgeOptions.NONE.withLinks(rules);
     EdgeReader reader = Storage.links(Storage.files(), how);
-    List<Split> splits = reader.split(input(location, options), 1 << 13);
+    FileInput input = input(location, options);
+    List<Split> splits = reader.bind(input, reader.split(input, 1 << 13), Columns.LINKS, true);
     new EdgeSurvey(new RecordFiles(Storage.files()), how, Columns.LINKS, true).run(splits, _ -> {});
     Set<String> graph = new TreeSet<>();
     for (Split split : splits) {

@@ -33,10 +33,10 @@ import tessera.formats.records.Selection;
 class TabsTest {
   @ParameterizedTest
   @CsvSource({
-    "a.tsv, '', 1>2>5~1>>7",
-    "a.tsv, '', 1>2>5~>8>9",
+    "a.tsv, '', 1>2>0.5~1>>7",
+    "a.tsv, '', 1>2>0.5~>8>9",
     "a.tsv, '', 1>2~1> >7",
-    "a.tsv, '', 1>2>5~1>2>>7",
+    "a.tsv, '', 1>2>0.5~1>2>>7",
     "a, --header, src>dst>weight~1>2>5~1>>7",
     "a, --header, src>dst~1>2~>8>9"
   })
@@ -62,7 +62,7 @@ class TabsTest {
     try (GZIPOutputStream text = new GZIPOutputStream(packed)) {
       text.write(("New York" + separator + "Rome\n").replace('>', '\t').getBytes(UTF_8));
     }
-    FileInput input = Read.input(name, "--columns", "0,1");
+    FileInput input = Read.input(name, "--no-header");
     assertThat(Read.texts(new OneFile(packed.toByteArray()), input, 10).lines())
         .containsExactly("New York|Rome|1.0");
   }
@@ -94,26 +94,46 @@ class TabsTest {
       value = {
         "0,2 ! a>b>2027-01-05 10:00:00~a>c>2027-01-05 09:00:00 +0100 ! a|2027-01-05 10:00:00~a|2027-01-05 09:00:00 +0100",
         "0,2 ! a>two words>b~c>>d ! a|b~c|d",
-        "0,1 ! new york>rome~a>b ! new york|rome~a|b",
         "0,1 ! a>>b~a_long_id>c ! a|b~a_long_id|c",
         "0,2 ! a>x b~c>y d ! a|b~c|d",
         "0,1 ! a,b,2027-01-04 12:00:00~c,d,2027-01-04 12:00:00 ! a|b~c|d",
-        "0,1 ! a;b;two words~c;d;and three more ! a|b~c|d",
         "0,1 ! a a\001b~c c\001d ! a a|b~c c|d",
         "0,1 ! h://a,1,2 h://b 200~h://c,3,4 h://d 200 ! h://a,1,2|h://b~h://c,3,4|h://d",
-        "0,1 ! a,1,2 b 200~a,1,2 c 200~a,1,2 d 200 ! a,1,2|b~a,1,2|c~a,1,2|d",
-        "0,1 ! h://a>h://b click here~h://b>h://c home ! h://a|h://b~h://b|h://c",
-        "0,1 ! h://a h://b>click here~h://b h://c>home ! h://a|h://b~h://b|h://c",
-        "0,1 ! 1,2,3 4,5,6 ! 1,2,3|4,5,6"
+        "0,1 ! h://a h://b>click here~h://b h://c>home ! h://a|h://b~h://b|h://c"
       })
   void spaceWithinAFieldDoesNotShiftChosenColumns(String columns, String text, String edges)
       throws IOException {
     for (int splitBytes : new int[] {1, 100}) {
       assertThat(
-              Read.texts(file(text), Read.input("part-0", "--columns", columns), splitBytes)
+              Read.texts(
+                      file(text),
+                      Read.input("part-0", "--no-header", "--columns", columns),
+                      splitBytes)
                   .lines())
           .containsExactly((edges.replace("~", "|1.0~") + "|1.0").split("~", -1));
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '!',
+      value = {
+        "tab ! new york>rome~a>b ! new york|rome~a|b",
+        "; ! a;b;two words~c;d;and three more ! a|b~c|d",
+        "space ! a,1,2 b 200~a,1,2 c 200 ! a,1,2|b~a,1,2|c",
+        "space ! h://a>h://b click here~h://b>h://c home ! h://a|h://b~h://b|h://c",
+        "space ! 1,2,3 4,5,6 ! 1,2,3|4,5,6"
+      })
+  void chosenColumnsThatTwoSeparatorsGiveNeedOneStated(String separator, String text, String edges)
+      throws IOException {
+    FileInput doubtful = Read.input("part-0", "--no-header", "--columns=0,1");
+    FileInput stated =
+        Read.input("part-0", "--no-header", "--columns=0,1", "--separator", separator);
+
+    assertThatThrownBy(() -> Read.texts(file(text), doubtful, 100))
+        .hasMessageContainingAll("--separator", separator);
+    assertThat(Read.texts(file(text), stated, 1).lines())
+        .containsExactly((edges.replace("~", "|1.0~") + "|1.0").split("~", -1));
   }
 
   @Test
@@ -139,13 +159,13 @@ class TabsTest {
         new OneFile(
             "\ufeffa>b\n\ufeffb>a\n".replace(">", separator).replace('>', '\t').getBytes(UTF_8));
 
-    assertThat(Read.texts(joined, Read.input(name), 100).lines())
+    assertThat(Read.texts(joined, Read.input(name, "--no-header"), 100).lines())
         .containsExactly("a|b|1.0", "b|a|1.0");
   }
 
   @Test
   void textIdsMayHaveSpaces() throws IOException {
-    FileInput input = Read.input("a.tsv", "--max-bad-records", "1");
+    FileInput input = Read.input("a.tsv", "--no-header", "--max-bad-records", "1");
     for (int splitBytes : new int[] {1, 100}) {
       Read.Result read = Read.texts(file("new york~new york>san jose>2"), input, splitBytes);
       assertThat(read.lines()).containsExactly("new york|san jose|2.0");
@@ -203,8 +223,8 @@ class TabsTest {
   @CsvSource({"a.tsv", "a.gz"})
   void lookAtTheStartOfAFileLeavesItsChecksumAlone(String name) throws IOException {
     OneFile text = file("a>b~c>d~e>f~");
-    assertThat(Read.texts(text, Read.input(name), 100).summary().checksum())
-        .isEqualTo(Read.texts(text, Read.input("a"), 100).summary().checksum());
+    assertThat(Read.texts(text, Read.input(name, "--no-header"), 100).summary().checksum())
+        .isEqualTo(Read.texts(text, Read.input("a", "--no-header"), 100).summary().checksum());
   }
 
   /** Each expectation is what release 0.1.0 read. */
@@ -265,11 +285,6 @@ class TabsTest {
     records.read(
         records.split(input, 100).getFirst(),
         new RecordSink() {
-          @Override
-          public TextLayout textLayout() {
-            return TextLayout.PHRASES;
-          }
-
           @Override
           public Selection select(Schema schema) {
             int fewest = Math.max(fewestFields, schema.fields().size());

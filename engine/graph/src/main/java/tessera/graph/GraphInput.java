@@ -17,6 +17,7 @@ import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.Grouping;
 import tessera.formats.edges.LinkRules;
+import tessera.formats.records.ChosenColumns;
 import tessera.internal.AddedOptions;
 
 /**
@@ -225,8 +226,8 @@ public record GraphInput(
 
   /**
    * Reads the options of {@link FileInput#from}, {@code --graph}, {@code --into}, {@code --ids},
-   * {@code --rows}, {@code --skip-if}, {@code --by}, {@code --vertices}, {@code --vertices-column},
-   * {@code --changes}, {@code --removed} and {@code --undirected}.
+   * {@code --rows}, {@code --list-separator}, {@code --skip-if}, {@code --by}, {@code --vertices},
+   * {@code --vertices-column}, {@code --changes}, {@code --removed} and {@code --undirected}.
    */
   public static GraphInput from(Options options, Use use) {
     options.describe("--graph", "A graph that the cluster keeps, in place of --input.");
@@ -236,11 +237,13 @@ public record GraphInput(
       throw new BadInputException(
           "give --graph or --input, and not both; further links go in --changes");
     }
+    FileInput files =
+        source
+            .map(name -> FileInput.from(options, List.of(KEPT + name)))
+            .orElseGet(() -> FileInput.from(options));
     GraphInput input =
         new GraphInput(
-            source
-                .map(name -> FileInput.from(options, List.of(KEPT + name)))
-                .orElseGet(() -> FileInput.from(options)),
+            files.withSyntax(files.syntax().withListsFrom(added)),
             options.optionalLocation("--vertices"),
             options.optionalText("--vertices-column"),
             options.flag("--undirected"),
@@ -351,16 +354,26 @@ public record GraphInput(
 
   /** For the engine: how to read the table of redirects. */
   public Optional<FileInput> redirectFiles() {
-    return edgeOptions
-        .links()
-        .reading()
+    LinkRules.Reading rules = edgeOptions.links().reading();
+    List<String> columns = rules.redirectColumns();
+    FileInput.Header header;
+    if (columns.isEmpty()) {
+      header =
+          files.header() == FileInput.Header.NONE
+              ? FileInput.Header.NAMED
+              : FileInput.Header.DETECTED;
+    } else {
+      boolean positions = columns.stream().allMatch(ChosenColumns::isPosition);
+      header = positions ? FileInput.Header.NONE : FileInput.Header.AFTER_COMMENTS;
+    }
+    return rules
         .redirects()
         .map(
             table ->
                 new FileInput(
                     List.of(table),
-                    List.of(),
-                    FileInput.Header.DETECTED,
+                    columns,
+                    header,
                     false,
                     files.backslashEscapes(),
                     files.maxBadRecords()));
@@ -371,7 +384,11 @@ public record GraphInput(
     LinkRules.Reading given = edgeOptions.links().reading();
     var reading =
         new LinkRules.Reading(
-            given.where(), given.normalize() || normal, given.latestBy(), given.redirects());
+            given.where(),
+            given.normalize() || normal,
+            given.latestBy(),
+            given.redirects(),
+            given.redirectColumns());
     return with(
         undirected,
         weighted,

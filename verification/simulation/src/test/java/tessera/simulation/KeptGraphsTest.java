@@ -228,7 +228,7 @@ class KeptGraphsTest {
   @Test
   void idThatAnOutputCannotHoldIsRefusedOnlyForThatOutput() {
     graphs.write("links.csv", "a,\"b\nc\"\n");
-    graphs.run("import --input links.csv --ids text --keep web");
+    graphs.run("import --input links.csv --no-header --ids text --keep web");
 
     graphs.run("pagerank --graph web --into pr");
 

@@ -196,6 +196,11 @@ public final class DriverEpoch {
       var files =
           new ListedFiles(
               store, InputListing.decode(start.listing), volumes, start.inputs.isPresent(), blocks);
+      start
+          .inputs
+          .flatMap(JobMetadata.Inputs::origin)
+          .map(Origin::bindings)
+          .ifPresent(files::recall);
       if (start.doubtsListing) {
         files.requireNoneGone(declared);
       }
@@ -235,8 +240,10 @@ public final class DriverEpoch {
     inputs.addAll(loaded.values());
     nextStep.complete(true);
     besideLoad.forEach(leader.scope::await);
+    Map<String, String> bindings =
+        files instanceof ListedFiles listed ? listed.bindings() : Map.of();
     return new DriverMessage.Loaded(
-        inputs, new Origin(Outline.of(job), plan.argumentRules()), saved);
+        inputs, new Origin(Outline.of(job), plan.argumentRules(), bindings), saved);
   }
 
   /**

@@ -1,5 +1,6 @@
 package tessera.core.input;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -41,13 +42,20 @@ public record Dialect(
     CSV
   }
 
-  /**
-   * What the first lines of files have in common if one writer wrote them.
-   *
-   * @param quoted whether the line starts with a quote
-   * @param names whether it could be a header
-   */
-  public record Shape(int fields, boolean quoted, boolean names) {}
+  /** What the first lines of files have in common if one writer wrote them. */
+  public record Shape(int fields, List<Trait> traits) {}
+
+  /** Something about a line on which a binding depends. */
+  public enum Trait {
+    QUOTED,
+    TABS,
+    PADDED,
+    /** Its ids are plain words, as the names in a header are. */
+    WORDS,
+    URLS,
+    /** It is a header, in a file that need not have one. */
+    HEADER
+  }
 
   /** As a manifest states it: every line is a record, and every byte of a field counts. */
   public static Dialect stated(Splitting splitting, char separator) {

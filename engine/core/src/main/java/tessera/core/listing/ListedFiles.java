@@ -5,7 +5,9 @@ import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import tessera.api.Input;
 import tessera.core.input.Scan;
 import tessera.core.spi.FileStore;
@@ -35,6 +37,7 @@ public final class ListedFiles extends ReadOnlyFiles {
   private final Map<Entry, Optional<Entry>> vacuumed = new ConcurrentHashMap<>();
 
   private final KnownBlocks blocks;
+  private final Map<String, String> bindings = new ConcurrentSkipListMap<>();
 
   /**
    * Asks the store nothing yet.
@@ -72,6 +75,26 @@ public final class ListedFiles extends ReadOnlyFiles {
   @Override
   public Optional<byte[]> pinOf(String table) {
     return Optional.ofNullable(listing.pins().get(table));
+  }
+
+  @Override
+  public String bindingOf(String files, Question<String, String> binder) throws IOException {
+    String binding = bindings.get(files);
+    if (binding == null) {
+      binding = binder.ask(files);
+      bindings.put(files, binding);
+    }
+    return binding;
+  }
+
+  /** Takes the {@link #bindings} of an earlier load, so that no file is opened for them. */
+  public void recall(Map<String, String> recorded) {
+    bindings.putAll(recorded);
+  }
+
+  /** All that {@link #bindingOf} has answered or recalled. */
+  public Map<String, String> bindings() {
+    return new TreeMap<>(bindings);
   }
 
   @Override

@@ -76,6 +76,14 @@ public interface FileStore {
     return Optional.empty();
   }
 
+  /**
+   * How some files are to be read. A job's listing binds that once, and has it recorded with the
+   * load; any other store binds it each time.
+   */
+  default String bindingOf(String files, Question<String, String> binder) throws IOException {
+    return binder.ask(files);
+  }
+
   /** The file systems that this machine has mounted now, at the store's absolute paths. */
   default Mounts mounts() throws IOException {
     return Mounts.NONE;

@@ -20,12 +20,14 @@ import tessera.formats.records.ValueType;
  * Decides which columns of one file hold the ids, and which the weight or value.
  *
  * @param requested the user's {@code --columns}, or none
+ * @param joinsTargets whether {@code --list-separator} is given
  */
 record ColumnChoice(
     Schema schema,
     Columns kind,
     List<String> requested,
     boolean textIds,
+    boolean joinsTargets,
     EdgeOptions options,
     InputRules rules) {
   static final String IDS_ARE_NUMBERS =
@@ -52,7 +54,9 @@ record ColumnChoice(
     refuseDoubtfulWeight(chosen);
     List<Integer> columns = Stream.concat(chosen.stream(), filtered().stream()).distinct().toList();
     for (int i = 0; i < columns.size(); i++) {
-      checkType(columns.get(i), i < ids, i < chosen.size());
+      if (i != 1 || !splitsTargets()) {
+        checkType(columns.get(i), i < ids, i < chosen.size());
+      }
       checkList(
           columns.get(i), i > 0 && kind.areEdges() ? schema.field(columns.get(1)).list() : "");
     }
@@ -77,7 +81,20 @@ record ColumnChoice(
         && !fixedWidth) {
       fewest--;
     }
+    // So may joined targets, if there are none.
+    if (splitsTargets() && chosen.get(1) == fewest - 1 && !fixedWidth) {
+      fewest--;
+    }
     return new Selection(columns, textIds ? ids : 0, fewest, most, layout);
+  }
+
+  /** Whether the targets are joined in a field of text, and in no list of the format's own. */
+  boolean splitsTargets() {
+    if (!joinsTargets || isTextRows()) {
+      return joinsTargets;
+    }
+    Schema.Field targets = schema.field(choose().get(1));
+    return targets.list().isEmpty() && targets.element() == ValueType.TEXT;
   }
 
   /** Whether the selection's column after the ids is a weight or value. */

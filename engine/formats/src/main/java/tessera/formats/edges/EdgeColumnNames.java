@@ -8,74 +8,65 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.spi.InputRules;
+import tessera.formats.records.RecordSink.Naming;
 import tessera.formats.records.Schema;
 
-/** What the names of columns say about source, target and weight. */
+/**
+ * The names that choose a column without {@code --columns}, as {@code docs/reference/input.md}
+ * lists them. Case and the signs between words do not count. Any other name chooses nothing, but a
+ * word in it may have the file refused.
+ */
 final class EdgeColumnNames {
   /** The names of source and target that are looked for first. */
   static final List<List<String>> USUAL =
       List.of(List.of("src", "dst"), List.of("source", "target"), List.of("from", "to"));
 
-  /** Weights are sometimes stored as strings, or in types that cannot be read. */
-  private static final Pattern WEIGHT =
-      Pattern.compile("(?i)w|wt|.*(weight|cost|dist|length|price|score|value|duration).*");
+  private static final String SOURCE = "src|source|from|origin|start";
+  private static final String TARGET = "dst|dest|destination|target|tgt|to|end";
+  private static final String OLD = SOURCE + "|old|original|(moved|redirect(ed)?)from";
+  private static final String NEW = TARGET + "|new|final|canonical|(moved|redirect(s|ed)?)to";
+  private static final String ID =
+      "(node|vertex|page|url|uri|host|domain|site|user|path|address)?(id|key|name|url|path)?";
+  private static final List<String> WEIGHTS =
+      List.of(
+          "weight",
+          "weights",
+          "w",
+          "wt",
+          "cost",
+          "count",
+          "dist",
+          "distance",
+          "length",
+          "duration",
+          "price",
+          "score",
+          "value");
 
-  private static final Pattern AMOUNT =
-      Pattern.compile(
-          "(?i)n|val|cnt|km|.*(count|freq|amount|rating|strength|clicks|prob|capacity|similarity|seconds|minutes).*");
+  private static final Pattern ID_NAME = Pattern.compile("(?=.)" + ID);
+  private static final Pattern SOURCE_NAME = beside(SOURCE);
+  private static final Pattern TARGET_NAME = beside(TARGET);
+  private static final Pattern OLD_NAME = beside(OLD);
+  private static final Pattern NEW_NAME = beside(NEW);
 
-  private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
-  private static final String SOURCE_WORDS = "(?:src|source|from|origin|start)";
-  private static final String TARGET_WORDS = "(?:dst|dest|destination|target|tgt|to|end)";
-  private static final String IDS =
-      "((?:node|vertex|page|url|uri|host|domain|site|user)?(?:id|key|name)?)";
-  private static final Pattern SOURCE_WORD = Pattern.compile(SOURCE_WORDS + "(id|node|url)?");
-  private static final Pattern TARGET_WORD = Pattern.compile(TARGET_WORDS + "(id|node|url)?");
-  private static final Pattern SOURCE_NAME = idsWith(SOURCE_WORDS);
-  private static final Pattern TARGET_NAME = idsWith(TARGET_WORDS);
-
-  private static final String OLD_WORDS =
-      "(?:old|orig|original|prev|previous|former|legacy|requested|alias)";
-  private static final String NEW_WORDS =
-      "(?:new|final|current|canonical|resolved|location|(?:redirects?|redirected|moved)to)";
-  private static final Pattern OLD_NAME = idsWith("(?:" + OLD_WORDS + "|" + SOURCE_WORDS + ")");
-  private static final Pattern NEW_NAME = idsWith("(?:" + NEW_WORDS + "|" + TARGET_WORDS + ")");
-
-  /** In lower case only, since {@code New_Testament Old_Testament} may be a record. */
-  private static final Pattern NEW_BEFORE_OLD =
-      Pattern.compile(
-          NEW_WORDS
-              + "([-_ ][-_ a-z]+),"
-              + OLD_WORDS
-              + "\\1|([-_ a-z]+[-_ ])"
-              + NEW_WORDS
-              + ",\\2"
-              + OLD_WORDS);
-
-  private static final Pattern PLAIN_NAME = Pattern.compile("(?=.)" + IDS);
-
-  /** What pandas, R and databases call a column of row numbers. */
+  // These only ever refuse.
+  private static final Pattern OLD_WORD =
+      beside(OLD + "|orig|prev|previous|former|legacy|alias|requested");
+  private static final Pattern NEW_WORD = beside(NEW + "|current|resolved|location");
   private static final Pattern ROW_NUMBER =
       Pattern.compile("(?i)|unnamed.*|index|row.*|(edge.?)?id");
 
-  /** What is no id even beside just one other column. */
-  private static final Pattern COUNTER =
-      Pattern.compile(Schema.ROW_COUNTER.pattern() + "|date|day|time(stamp)?");
-
-  /** Two names, in lower case, that belong together. Those that end in 1 and 2 also do. */
-  private static final Pattern PAIR =
-      Pattern.compile(
-          "(.*)a \\1b|(.*)0 \\2[1]|(.*)1 \\3[2]|u v|i j|x y|s [td]|row col(umn)?|head tail|tail head|parent child|child parent"
-              + "|follower follow(ee|ed|ing)|citing cited|sender re(ceiver|cipient)|(page|url) (out)?link");
+  private static final Pattern WORD_BOUNDARY = Pattern.compile("[^A-Za-z]+|(?<=[a-z])(?=[A-Z])");
 
   private EdgeColumnNames() {}
 
-  private static Pattern idsWith(String words) {
-    return Pattern.compile(words + IDS + "|" + IDS + words);
+  private static Pattern beside(String words) {
+    return Pattern.compile("(%1$s)%2$s|%2$s(%1$s)".formatted(words, ID));
   }
 
   static boolean isWeight(String name) {
-    return WEIGHT.matcher(name).matches();
+    return !Collections.disjoint(wordsIn(name), WEIGHTS)
+        || name.toLowerCase(Locale.ROOT).endsWith("weight");
   }
 
   /** Whether it is a name such as {@code page} or {@code node_id}. */
@@ -87,113 +78,127 @@ final class EdgeColumnNames {
     return Schema.ROW_COUNTER.matcher(name).matches();
   }
 
-  /** Whether a first line that starts so is a header. */
-  static boolean areSourceAndTarget(String first, String second, InputRules rules) {
-    return rules.isEarlier()
-        ? USUAL.contains(List.of(first.toLowerCase(Locale.ROOT), second.toLowerCase(Locale.ROOT)))
-        : first.length() + second.length() < 64
-            && !(first + second).matches("(?is).*[0-9/].*|startend")
-            && sourceAndTarget(List.of(first, second)).isPresent();
+  /** Whether these, and no others, were a header to the releases that knew no other names. */
+  static boolean areUsual(String first, String second) {
+    return USUAL.contains(List.of(first.toLowerCase(Locale.ROOT), second.toLowerCase(Locale.ROOT)));
   }
 
-  /**
-   * The positions of the only name like {@code src_host} and the only one like {@code dst_host}.
-   */
+  /** The positions of the only name of a source, and of the only one of a target. */
   static Optional<List<Integer>> sourceAndTarget(List<String> names) {
-    List<Integer> sources = matching(names, SOURCE_NAME);
-    List<Integer> targets = matching(names, TARGET_NAME);
-    return sources.size() == 1 && targets.size() == 1
-        ? Optional.of(List.of(sources.getFirst(), targets.getFirst()))
-        : Optional.empty();
+    return pair(matching(names, SOURCE_NAME), matching(names, TARGET_NAME));
   }
 
   /**
-   * The positions of a redirect's ends, among names such as {@code new_url,old_url}. One of the two
-   * may say nothing of its direction, as in {@code canonical,url}.
+   * The positions of a redirect's ends. Of just two names, one may give no direction, as in {@code
+   * canonical,url}.
    */
   static Optional<List<Integer>> oldAndNew(List<String> names) {
-    if (NEW_BEFORE_OLD.matcher(String.join(",", names)).matches()) {
-      return Optional.of(List.of(1, 0));
-    }
     List<Integer> olds = matching(names, OLD_NAME);
     List<Integer> news = matching(names, NEW_NAME);
-    List<Integer> from = olds.isEmpty() ? matching(names, PLAIN_NAME) : olds;
-    List<Integer> to = news.isEmpty() ? matching(names, PLAIN_NAME) : news;
-    return from.size() == 1 && to.size() == 1 && !from.equals(to) && !mayBeIds(names)
-        ? Optional.of(List.of(from.getFirst(), to.getFirst()))
-        : Optional.empty();
+    List<Integer> plain = names.size() == 2 ? matching(names, ID_NAME) : List.of();
+    return sourceAndTarget(names)
+        .or(() -> pair(olds.isEmpty() ? plain : olds, news.isEmpty() ? plain : news));
   }
 
-  static boolean mayBeIds(List<String> names) {
-    return String.join("", names).matches("(?s).*[0-9/].*");
+  /** What a first line of links says of itself. */
+  static Naming ofLinks(List<String> line) {
+    // "start end" is as likely a link.
+    boolean known =
+        areWords(line)
+            && !line.equals(List.of("start", "end"))
+            && sourceAndTarget(line).isPresent();
+    return known ? Naming.KNOWN : Naming.UNKNOWN;
   }
 
-  /** Whether a line is a header such as {@code to-url,from-url} or {@code moved_to,moved_from}. */
-  static boolean nameBothEnds(List<String> names) {
-    if (mayBeIds(names)) {
-      return false;
+  /** The same for redirects. In the usual order, a header would do no harm as a record. */
+  static Naming ofRedirects(List<String> line) {
+    if (!areWords(line)) {
+      return Naming.UNKNOWN;
     }
-    // Two ids in the usual order, such as Source_code Target_code, do no harm as a record.
-    List<String> sources = names.size() == 2 ? names.subList(1, 2) : names;
-    return sourceAndTarget(names).isPresent()
-        || !Collections.disjoint(besideWord(sources, SOURCE_WORD), besideWord(names, TARGET_WORD));
+    if (oldAndNew(line).isPresent()) {
+      return Naming.KNOWN;
+    } else if (line.size() < 2) {
+      return Naming.UNKNOWN;
+    }
+    // One such word alone is common in titles.
+    boolean newFirst = hasWord(line.get(0), NEW_WORD);
+    boolean oldSecond = hasWord(line.get(1), OLD_WORD);
+    boolean opposite = newFirst && oldSecond;
+    boolean alike =
+        (newFirst || oldSecond)
+            && !hasWord(line.get(0), OLD_WORD)
+            && !hasWord(line.get(1), NEW_WORD)
+            && !Collections.disjoint(wordsIn(line.get(0)), wordsIn(line.get(1)));
+    return opposite || alike ? Naming.DOUBTFUL : Naming.UNKNOWN;
   }
 
-  /** The other words of each name that has such a word. */
-  private static List<List<String>> besideWord(List<String> names, Pattern word) {
-    // With a dot it may be a host, such as target.com.
-    return names.stream()
-        .filter(name -> !name.contains("."))
-        .map(EdgeColumnNames::wordsIn)
-        .filter(words -> words.stream().anyMatch(word.asMatchPredicate()))
-        .map(words -> words.stream().filter(word.asMatchPredicate().negate()).toList())
-        .toList();
-  }
-
-  /** Whether it is a name such as {@code page-url}. */
-  static boolean namesIds(String name) {
-    return name.matches("(?i)(?=[a-z])" + IDS + "([-.]" + IDS + ")+");
-  }
-
-  static List<String> wordsIn(String name) {
-    return Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
-  }
-
-  private static List<Integer> matching(List<String> names, Pattern name) {
-    return IntStream.range(0, names.size())
-        .filter(
-            at ->
-                name.matcher(names.get(at).toLowerCase(Locale.ROOT).replaceAll("[^a-z]", ""))
-                    .matches())
-        .boxed()
-        .toList();
+  /** The same for a list of ids. */
+  static Naming ofIds(List<String> line) {
+    return areWords(line) && line.size() <= 2 && !matching(line, ID_NAME).isEmpty()
+        ? Naming.KNOWN
+        : Naming.UNKNOWN;
   }
 
   /**
-   * Whether two or three names are those of source, target and weight, in that order. Of three, any
-   * one could be the odd one out, so something must speak for the order.
+   * Whether two names, or two and that of a weight, can be read in order. Of any other three, each
+   * could be the odd one out.
    */
   static boolean areInOrder(List<String> names, InputRules rules) {
     boolean three = names.size() == 3;
     for (int column = 0; column < names.size(); column++) {
       String name = names.get(column);
-      List<String> words = wordsIn(name);
-      boolean source = words.stream().anyMatch(SOURCE_WORD.asMatchPredicate());
-      boolean target = words.stream().anyMatch(TARGET_WORD.asMatchPredicate());
+      boolean source = hasEnd(name, SOURCE);
+      boolean target = hasEnd(name, TARGET);
       boolean notAnId = isWeight(name) || ROW_NUMBER.matcher(name).matches();
       if ((source && column != 0)
           || (target && column != 1)
-          || (three && column < 2 && notAnId && !source && !target)) {
+          || (three && column < 2 && notAnId && !source && !target && !rules.isEarlier())) {
         return false;
       }
     }
-    if (rules.isEarlier()) {
-      return true;
-    }
-    boolean pair =
-        PAIR.matcher((names.get(0) + " " + names.get(1)).toLowerCase(Locale.ROOT)).matches();
-    return !COUNTER.matcher(names.get(0)).matches()
-        && !names.get(1).isEmpty()
-        && (!three || pair || isWeight(names.get(2)) || AMOUNT.matcher(names.get(2)).matches());
+    return rules.isEarlier()
+        || (!isRowNumber(names.get(0))
+            && !names.get(1).isEmpty()
+            && (!three || isWeight(names.get(2))));
+  }
+
+  private static boolean hasEnd(String name, String words) {
+    return wordsIn(name).stream().anyMatch(word -> word.matches("(" + words + ")(id|node|url)?"));
+  }
+
+  private static boolean hasWord(String name, Pattern word) {
+    return wordsIn(name).stream().anyMatch(word.asMatchPredicate());
+  }
+
+  /** Digits and slashes are for ids, and so is a dot, unless the line names both ends. */
+  private static boolean areWords(List<String> line) {
+    String all = String.join("", line);
+    return all.chars().noneMatch(each -> each == '/' || Character.isDigit(each))
+        && (!all.contains(".") || sourceAndTarget(line).isPresent());
+  }
+
+  private static List<String> wordsIn(String name) {
+    return Stream.of(WORD_BOUNDARY.split(name)).map(word -> word.toLowerCase(Locale.ROOT)).toList();
+  }
+
+  private static Optional<List<Integer>> pair(List<Integer> from, List<Integer> to) {
+    return from.size() == 1 && to.size() == 1 && !from.equals(to)
+        ? Optional.of(List.of(from.getFirst(), to.getFirst()))
+        : Optional.empty();
+  }
+
+  /** Neo4j puts the kind of an id in brackets after its name. */
+  private static List<Integer> matching(List<String> names, Pattern name) {
+    return IntStream.range(0, names.size())
+        .filter(
+            at ->
+                name.matcher(
+                        names
+                            .get(at)
+                            .toLowerCase(Locale.ROOT)
+                            .replaceAll("(?<=_id)\\(.*\\)$|\\P{L}", ""))
+                    .matches())
+        .boxed()
+        .toList();
   }
 }

@@ -52,6 +52,19 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
   }
 
   @Override
+  public List<Split> bind(FileInput input, List<Split> splits, Columns columns, boolean textIds)
+      throws IOException {
+    Columns read = options.asRead(columns);
+    return records.bind(
+        input,
+        splits,
+        split ->
+            textIds
+                ? new TextEdgeRecords(split, read, options, Hindsight.NONE, _ -> {})
+                : new NumericEdgeRecords(split, read, options, Hindsight.NONE, (_, _, _, _) -> {}));
+  }
+
+  @Override
   public EdgeReader ofLists() {
     return new EdgeFiles(records, EdgeOptions.NONE);
   }

@@ -77,7 +77,11 @@ public record EdgeOptions(
   public EdgeOptions ofRedirects() {
     var spelling =
         new LinkRules.Reading(
-            Optional.empty(), links.reading().normalize(), Optional.empty(), Optional.empty());
+            Optional.empty(),
+            links.reading().normalize(),
+            Optional.empty(),
+            Optional.empty(),
+            List.of());
     return NONE.withOutputFormat(outputFormat)
         .withLinks(new LinkRules(spelling, LinkRules.Shaping.NONE));
   }

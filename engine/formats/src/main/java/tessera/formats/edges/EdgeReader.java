@@ -24,6 +24,15 @@ public interface EdgeReader {
     throw new UnsupportedOperationException("this reader knows no tables");
   }
 
+  /**
+   * In the driver: the splits of an input, each with the dialect in which it is to be read. Throws
+   * if the first lines of a file have two readings.
+   */
+  default List<Split> bind(FileInput input, List<Split> splits, Columns columns, boolean textIds)
+      throws IOException {
+    return splits;
+  }
+
   /** For other lists than the edges: a reader that skips no file for a condition on those. */
   default EdgeReader ofLists() {
     return this;

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.FileInput;
@@ -16,6 +17,7 @@ import tessera.formats.edges.EdgeOptions.Filter;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.RuleCounts.Count;
 import tessera.formats.records.BatchFields;
+import tessera.formats.records.Content;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
@@ -46,9 +48,6 @@ abstract sealed class EdgeRecords implements RecordSink
 
   InputRules rules = InputRules.CURRENT;
 
-  /** Only the survey knows that, since samples of any graph are read without weights. */
-  boolean ignoresWeights;
-
   /** Whether the weight is only saved, and a job that uses none would not even read its column. */
   private boolean weightMayBeAnything;
 
@@ -77,6 +76,12 @@ abstract sealed class EdgeRecords implements RecordSink
 
   /** Whether the current row's source has been handed over, with an edge or alone. */
   private boolean listed;
+
+  /** Splits the field of targets, if {@code --list-separator} says how. */
+  @Nullable JoinedTargets joined;
+
+  /** At least as many as it has given since the last flush. */
+  private int joinedEdges;
 
   private final Hindsight hindsight;
   private @Nullable RecordRules recordRules;
@@ -122,12 +127,23 @@ abstract sealed class EdgeRecords implements RecordSink
 
   @Override
   public final Selection select(Schema schema) {
+    Optional<String> listSeparator = split.settings().syntax().lists().filter(_ -> kind.areEdges());
     ColumnChoice choice =
         new ColumnChoice(
-            schema, kind, requestedOf(schema), this instanceof TextEdgeRecords, options, rules);
+            schema,
+            kind,
+            requestedOf(schema),
+            this instanceof TextEdgeRecords,
+            listSeparator.isPresent(),
+            options,
+            rules);
     Selection selection = choice.select();
+    if (choice.splitsTargets()) {
+      joined = new JoinedTargets(listSeparator.orElseThrow());
+    }
     if (hindsight.versions().isPresent() && schema.format() == Schema.Format.PARQUET) {
       // The first pass has no use for the links, which are most of the bytes.
+      joined = null;
       Stream<Integer> tested =
           options.links().reading().columns().stream()
               .map(choice::filtered)
@@ -172,12 +188,14 @@ abstract sealed class EdgeRecords implements RecordSink
     needsThirdField = selection.fewestFields() > 2;
     plainCsv =
         kind.areEdges()
+            && joined == null
             && !needsThirdField
             && filterColumns.isEmpty()
             && recordRules == null
             && columns.subList(0, 2).equals(List.of(0, 1));
     usualLayout =
         schema.format() == Schema.Format.TEXT
+            && joined == null
             && filterColumns.isEmpty()
             && recordRules == null
             && !(weightMayBeAnything && hasNumber)
@@ -188,24 +206,25 @@ abstract sealed class EdgeRecords implements RecordSink
 
   private List<String> requestedOf(Schema schema) {
     List<String> all = schema.fields().stream().map(Schema.Field::name).toList();
-    return asRedirects(all)
-        .flatMap(columns -> columns.ends(schema, hasNumericIds()))
-        .map(ends -> ends.stream().map(all::get).toList())
-        .orElse(split.settings().columns());
+    if (!areRedirects() || !schema.hasNames()) {
+      return split.settings().columns();
+    }
+    Optional<List<Integer>> ends = EdgeColumnNames.oldAndNew(all);
+    if (ends.isEmpty()) {
+      throw new BadInputException(
+          "%s: %s do not say which way the redirects lead; add --redirects-columns OLD,NEW, or name them from and to"
+              .formatted(schema.location(), schema));
+    }
+    return ends.get().stream().map(all::get).toList();
   }
 
   /** Redirects are the edges for which no option gives the header or the columns. */
-  private Optional<RedirectColumns> asRedirects(List<String> header) {
+  private boolean areRedirects() {
+    FileInput.Header header = split.settings().header();
     return kind.areEdges()
-            && split.settings().header() == FileInput.Header.DETECTED
-            && split.settings().columns().isEmpty()
-        ? Optional.of(new RedirectColumns(header))
-        : Optional.empty();
-  }
-
-  @Override
-  public final TextLayout textLayout() {
-    return options.rows() && kind.areEdges() ? TextLayout.ROWS : TextLayout.WORDS;
+        && (header == FileInput.Header.DETECTED || header == FileInput.Header.NAMED)
+        && split.settings().columns().isEmpty()
+        && !rules.isEarlier();
   }
 
   @Override
@@ -215,44 +234,42 @@ abstract sealed class EdgeRecords implements RecordSink
   }
 
   @Override
-  public final boolean skipsColumns() {
-    return !split.settings().columns().isEmpty()
-        || (kind.areEdges() && !options.filterColumns().isEmpty());
+  public final Content content() {
+    List<String> given = split.settings().columns();
+    List<String> tested = kind.areEdges() ? options.filterColumns() : List.of();
+    List<String> ids = given.isEmpty() && !tested.isEmpty() ? List.of("0", "1") : given;
+    return new Content(
+        kindOfLines(),
+        this instanceof NumericEdgeRecords,
+        Stream.concat(ids.stream(), tested.stream()).toList(),
+        kind.areEdges() || kind == Columns.VALUES ? 2 : 1,
+        rules);
+  }
+
+  private Content.Kind kindOfLines() {
+    if (kind.areEdges() && options.rows()) {
+      return Content.Kind.ROWS;
+    } else if (areRedirects()) {
+      return Content.Kind.REDIRECTS;
+    }
+    return switch (kind) {
+      case VERTICES -> Content.Kind.VERTICES;
+      case IDS, WEIGHTED_IDS -> Content.Kind.IDS;
+      case VALUES -> Content.Kind.VALUES;
+      case LINKS -> Content.Kind.LINKS;
+      case WEIGHTED_LINKS ->
+          options.savesWeights() ? Content.Kind.LINKS : Content.Kind.WEIGHTED_LINKS;
+    };
   }
 
   @Override
-  public final boolean takesFirstFieldsAsEdge() {
-    return kind.areEdges() && !skipsColumns();
-  }
-
-  @Override
-  public final boolean ignoresWeights() {
-    return ignoresWeights;
-  }
-
-  @Override
-  public final boolean knowsHeader(List<String> names) {
-    return !rules.isEarlier()
-        && (kind.areEdges()
-            ? EdgeColumnNames.nameBothEnds(names)
-                || asRedirects(names).filter(each -> each.mayBeHeader(hasNumericIds())).isPresent()
-            : names.size() == 1 && EdgeColumnNames.namesIds(names.getFirst()));
-  }
-
-  @Override
-  public final boolean needsSeveralFields() {
-    return kind.areEdges() || kind == Columns.VALUES;
-  }
-
-  /** An earlier result may be that of a page which Parquet called so. */
-  @Override
-  public final boolean readsNullMarker() {
-    return kind != Columns.VALUES && !rules.isEarlier();
-  }
-
-  @Override
-  public final boolean skipsInnerByteOrderMarks() {
-    return kind != Columns.VALUES && !rules.isEarlier();
+  public final Naming naming(List<String> line) {
+    if (rules.isEarlier()) {
+      return Naming.UNKNOWN;
+    } else if (!kind.areEdges()) {
+      return EdgeColumnNames.ofIds(line);
+    }
+    return areRedirects() ? EdgeColumnNames.ofRedirects(line) : EdgeColumnNames.ofLinks(line);
   }
 
   /** A file of JSON may leave out any field of any record, so its first lines do not show all. */
@@ -268,19 +285,6 @@ abstract sealed class EdgeRecords implements RecordSink
   }
 
   @Override
-  public final boolean takesHeaderOption() {
-    return kind.areEdges() || kind == Columns.VERTICES;
-  }
-
-  /** A column that is chosen by its name needs the header. */
-  @Override
-  public final boolean mayLackHeader() {
-    return !kind.areEdges()
-        && !rules.isFirst()
-        && split.settings().columns().stream().allMatch(name -> name.matches("[0-9]+"));
-  }
-
-  @Override
   public final boolean explodesLists() {
     return true;
   }
@@ -292,44 +296,73 @@ abstract sealed class EdgeRecords implements RecordSink
             .map(columns -> new BatchFields(split.location(), names, batch, columns))
             .toList();
     for (int record = 0; record < batch.count(); record++) {
-      boolean continues = batch.continuesRow(record);
-      if (continues && badSource) {
-        continue;
-      }
-      listed &= continues;
-      try {
-        badSource = true;
-        if (recordRules != null && isDropped(recordRules, batch, record)) {
-          badSource = false;
-          continue;
-        }
-        // A batch holds its own copy of the source of a row that began in the last.
-        if (!continues || record == 0) {
-          requireId(batch, record, 0);
-          setSource(batch, record);
-        }
-        badSource = false;
-        listed |=
-            !batch.isEmptyRow(record)
-                && passesWhere(record)
-                && isKept(views, record)
-                && readEdge(batch, record);
-      } catch (BadRecordException e) {
-        batch.reject(record, column, String.valueOf(e.getMessage()));
-        // A bad link in a row costs only itself. So does any link to a page without a group,
-        // because a saved graph, which is grouped later, does not know how its input was laid out.
-        listed |= (!takeRejectedTarget() || rules.isFirst()) && (badSource || !batch.exploded);
-      }
-      if (!listed) {
-        addVertex();
-        listed = true;
+      if (joined == null) {
+        take(batch, record, views, batch.isEmptyRow(record));
+      } else {
+        takeJoined(joined, batch, record, views);
       }
     }
     flush(batch);
   }
 
+  /** As if each target had a line of its own. A field without any leaves its page without links. */
+  private void takeJoined(
+      JoinedTargets targets, RecordBatch batch, int record, List<BatchFields> views) {
+    boolean whole =
+        batch.isEmptyRow(record)
+            || batch.column(1).type != ValueType.TEXT
+            || holdsList(batch, record);
+    boolean more = !whole && targets.first(batch, record);
+    boolean isEmpty = whole ? batch.isEmptyRow(record) : !more;
+    do {
+      // There may be more edges than a batch has records.
+      if (++joinedEdges == RecordBatch.CAPACITY) {
+        flush(batch);
+        joinedEdges = 1;
+      }
+      take(batch, record, views, isEmpty);
+    } while (more && !badSource && targets.next());
+  }
+
+  /** Whether the target is written as a list in brackets, which is a bad record. */
+  boolean holdsList(RecordBatch batch, int record) {
+    return false;
+  }
+
+  private void take(RecordBatch batch, int record, List<BatchFields> views, boolean isEmpty) {
+    boolean continues = batch.continuesRow(record);
+    if (continues && badSource) {
+      return;
+    }
+    listed &= continues;
+    try {
+      badSource = true;
+      if (recordRules != null && isDropped(recordRules, batch, record, isEmpty)) {
+        badSource = false;
+        return;
+      }
+      // A batch holds its own copy of the source of a row that began in the last.
+      if (!continues || record == 0 || joined != null) {
+        requireId(batch, record, 0);
+        setSource(batch, record);
+      }
+      badSource = false;
+      listed |= !isEmpty && passesWhere(record) && isKept(views, record) && readEdge(batch, record);
+    } catch (BadRecordException e) {
+      batch.reject(record, column, String.valueOf(e.getMessage()));
+      // A bad link in a row costs only itself. So does any link to a page without a group,
+      // because a saved graph, which is grouped later, does not know how its input was laid out.
+      boolean inRow = batch.exploded || joined != null;
+      listed |= (!takeRejectedTarget() || rules.isFirst()) && (badSource || !inRow);
+    }
+    if (!listed) {
+      addVertex();
+      listed = true;
+    }
+  }
+
   /** Whether the record's row counts for nothing, so that not even its source is a vertex. */
-  private boolean isDropped(RecordRules tests, RecordBatch batch, int record) {
+  private boolean isDropped(RecordRules tests, RecordBatch batch, int record, boolean isEmpty) {
     if (!batch.continuesRow(record)) {
       try {
         droppedBy = tests.keepsRecord(batch, record) ? null : Count.REMOVED_BY_WHERE;
@@ -347,7 +380,7 @@ abstract sealed class EdgeRecords implements RecordSink
         droppedBy = Count.REMOVED_BY_LATEST;
       }
     }
-    if (droppedBy != null && !batch.isEmptyRow(record)) {
+    if (droppedBy != null && !isEmpty) {
       count(droppedBy, 1);
     }
     return droppedBy != null;
@@ -416,6 +449,9 @@ abstract sealed class EdgeRecords implements RecordSink
     if (kind.areEdges() && split.settings().columns().isEmpty() && values.length > 2) {
       advice.add("if there are other columns, choose source, target and weight with --columns");
       advice.add("if each line is a page and all its targets, add --rows");
+    }
+    if (kind.areEdges() && joined == null && values.length != 2 && line.contains("://")) {
+      advice.add("if one field holds all of a page's targets, add --list-separator");
     }
     return advice;
   }

@@ -4,17 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Dialect;
 import tessera.core.input.Split;
-import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.expressions.Expression;
 import tessera.formats.expressions.Operator;
@@ -26,6 +28,7 @@ import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.TableCheck;
+import tessera.formats.records.TextBinding;
 
 /**
  * Looks at the start of a graph's files before they are loaded, for what the user should know at
@@ -39,7 +42,11 @@ public record EdgeSurvey(
   /** How far down a header is looked for. */
   private static final int FIRST_RECORDS = 10;
 
-  private static final Pattern SEVERAL_URLS = Pattern.compile("://.*[,;| ]https?://");
+  /** How far down a list is looked for. */
+  private static final int FIRST_TARGETS = 64;
+
+  private static final Pattern SEVERAL_IDS = Pattern.compile("://.*?([,;| ]|@@) ?https?://");
+  private static final Pattern HIVE_LIST = Pattern.compile("(\002)");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;|]");
 
   /** How the split's file would be read. */
@@ -62,12 +69,19 @@ public record EdgeSurvey(
       return;
     }
     Sample sample = new Sample();
+    Split sampled = files.getFirst();
     for (int at = 0;
         at < files.size()
             && !sample.hasRecord
             && (sample.choice == null || !sample.choice.schema().isTyped());
         at++) {
-      records.sample(List.of(files.get(at)), sample.sinkFor(files.get(at)));
+      sampled = files.get(at);
+      try {
+        records.sample(List.of(sampled), sample.sinkFor(sampled));
+      } finally {
+        // Lists come before the bad record that an empty one is.
+        sample.refuseLists(sampled);
+      }
     }
     if (sample.choice == null) {
       return;
@@ -75,13 +89,15 @@ public record EdgeSurvey(
     Schema schema = sample.choice.schema();
     requireColumns(files, schema);
     if (schema.format() == Schema.Format.JSON || sample.hasRecord) {
-      sample.refuseLists(schema.location());
-      FileInput settings = files.getFirst().settings();
+      FileInput settings = sampled.settings();
+      boolean listsAreStated = !settings.syntax().listSeparator().isEmpty();
       if (settings.columns().isEmpty() && settings.header() != FileInput.Header.NONE) {
         sample.refuseHeaders(schema.location());
       }
-      notes.accept(sample.choice.note());
-      sample.noteDoubts(schema.location(), notes);
+      notes.accept(
+          sample.choice.note()
+              + TextBinding.asOptions(sampled).map(" (read as with %s)"::formatted).orElse(""));
+      sample.noteDoubts(schema.location(), listsAreStated, notes);
     }
   }
 
@@ -249,6 +265,7 @@ public record EdgeSurvey(
     String firstSource = "";
     boolean hasRecord;
     boolean hasTarget;
+    private int seen;
     private final List<String> sources = new ArrayList<>();
     private final List<String> targets = new ArrayList<>();
 
@@ -260,7 +277,6 @@ public record EdgeSurvey(
                   split, options.asRead(columns), asWritten, Hindsight.NONE, this::take)
               : new NumericEdgeRecords(
                   split, options.asRead(columns), asWritten, Hindsight.NONE, numbers());
-      sink.ignoresWeights = sink.kind == Columns.LINKS;
       sink.chosen =
           chosen -> {
             choice = chosen;
@@ -288,7 +304,7 @@ public record EdgeSurvey(
     }
 
     private void take(TextEdges edges) {
-      if (edges.count() > 0) {
+      if (edges.count() > 0 && !hasRecord) {
         firstSource = text(edges, edges.sourceStarts[0], edges.sourceEnds[0]);
       }
       for (int i = 0; i < edges.count(); i++) {
@@ -298,7 +314,12 @@ public record EdgeSurvey(
           targets.add(text(edges, edges.targetStarts[i], edges.targetEnds[i]));
         }
       }
-      endAtRecord();
+      hasRecord = true;
+      seen += edges.count();
+      // The first line may come alone.
+      if (seen > 2 * FIRST_TARGETS || untilTarget) {
+        endAtRecord();
+      }
     }
 
     private void endAtRecord() {
@@ -312,19 +333,31 @@ public record EdgeSurvey(
       return new String(edges.bytes(), start, end - start, UTF_8);
     }
 
-    void refuseLists(String location) {
-      if (mostTargets(SEVERAL_URLS)) {
-        throw new BadInputException(
-            location
-                + ": most targets are lists of URLs; lists are read from Parquet and JSON lines, and from text with --rows and --separator");
+    /** A page that has another record among the first has one link in each. */
+    void refuseLists(Split split) {
+      if (options.rows() || !split.settings().syntax().listSeparator().isEmpty()) {
+        return;
+      }
+      boolean hive = split.dialect().filter(each -> each.separator() == Dialect.HIVE).isPresent();
+      for (int at = 0; at < Math.min(targets.size(), FIRST_TARGETS); at++) {
+        Matcher joint = (hive ? HIVE_LIST : SEVERAL_IDS).matcher(targets.get(at));
+        if (joint.find() && Collections.frequency(sources, sources.get(at)) == 1) {
+          String sign = hive ? "\\002" : joint.group(1);
+          throw new BadInputException(
+              "%s: the target %s may be several; add --list-separator %s if its fields hold lists of URLs, or --list-separator none if each holds one"
+                  .formatted(
+                      split.location(),
+                      Printable.of(targets.get(at)),
+                      sign.equals(" ") ? "space" : "'" + sign + "'"));
+        }
       }
     }
 
-    /** A header that follows a title or a comment, or is repeated, would pass for an edge. */
+    /** A header that follows a title would pass for an edge. */
     void refuseHeaders(String location) {
       for (int at = 0; at < Math.min(targets.size(), FIRST_RECORDS) && !options.rows(); at++) {
-        if (EdgeColumnNames.areSourceAndTarget(
-            sources.get(at), targets.get(at), InputRules.CURRENT)) {
+        if (EdgeColumnNames.ofLinks(List.of(sources.get(at), targets.get(at)))
+            == RecordSink.Naming.KNOWN) {
           throw new BadInputException(
               "%s: the record \"%s %s\" looks like a header; remove any title above it and add --header, or add --columns 0,1 if it is an edge"
                   .formatted(
@@ -333,12 +366,13 @@ public record EdgeSurvey(
       }
     }
 
-    void noteDoubts(String location, Consumer<String> notes) {
-      if (mostTargets(LIST_SEPARATOR)
+    void noteDoubts(String location, boolean listsAreStated, Consumer<String> notes) {
+      if (!listsAreStated
+          && mostTargets(LIST_SEPARATOR)
           && sources.stream().noneMatch(LIST_SEPARATOR.asPredicate())
           && targets.size() >= FEW_RECORDS) {
         notes.accept(
-            "Each target in %s is one id, although most look like lists; --rows and --separator would split them"
+            "Each target in %s is one id, although most look like lists; --list-separator would split them"
                 .formatted(location));
       }
       if (Stream.concat(sources.stream(), targets.stream())

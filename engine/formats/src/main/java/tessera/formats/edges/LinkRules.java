@@ -16,14 +16,30 @@ import tessera.formats.expressions.Expression;
 public record LinkRules(Reading reading, Shaping shaping) {
   public static final LinkRules NONE = new LinkRules(Reading.NONE, Shaping.NONE);
 
-  /** In the order in which they apply. */
+  /**
+   * In the order in which they apply.
+   *
+   * @param redirectColumns those of the old id and the new, or none if their names are to tell
+   */
   public record Reading(
       Optional<Expression> where,
       boolean normalize,
       Optional<Expression> latestBy,
-      Optional<String> redirects) {
+      Optional<String> redirects,
+      List<String> redirectColumns) {
     public static final Reading NONE =
-        new Reading(Optional.empty(), false, Optional.empty(), Optional.empty());
+        new Reading(Optional.empty(), false, Optional.empty(), Optional.empty(), List.of());
+
+    public Reading {
+      if (!redirectColumns.isEmpty() && redirects.isEmpty()) {
+        throw new BadInputException("--redirects-columns does not apply without --redirects");
+      } else if (!redirectColumns.isEmpty()
+          && (redirectColumns.size() != 2 || redirectColumns.contains(""))) {
+        throw new BadInputException(
+            "--redirects-columns: expected OLD,NEW, found \"%s\""
+                .formatted(String.join(",", redirectColumns)));
+      }
+    }
 
     /** The columns that they read. */
     public List<String> columns() {
@@ -76,6 +92,8 @@ public record LinkRules(Reading reading, Shaping shaping) {
         "Of a source's records, keeps those greatest in this column, or in a CAST of it.");
     options.describe(
         "--redirects", "Pairs of ids. The first is replaced by the second everywhere.");
+    options.describe(
+        "--redirects-columns", "OLD,NEW: names in its header, or positions from 0 if it has none.");
     options.describe("--distinct", "Repeated links count once, with their greatest weight.");
     options.describe(
         "--internal-weight", "Multiplies the weight of links within a host. 0 drops them.");
@@ -85,7 +103,11 @@ public record LinkRules(Reading reading, Shaping shaping) {
             options.optionalText("--where").map(text -> Expression.condition("--where", text)),
             options.flag("--normalize"),
             options.optionalText("--latest-by").map(text -> Expression.column("--latest-by", text)),
-            options.optionalLocation("--redirects")),
+            options.optionalLocation("--redirects"),
+            options
+                .optionalText("--redirects-columns")
+                .map(names -> List.of(names.split(",", -1)))
+                .orElse(List.of())),
         new Shaping(
             false,
             options.flag("--distinct"),

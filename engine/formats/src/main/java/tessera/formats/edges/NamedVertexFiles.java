@@ -14,6 +14,7 @@ import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Entry;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.generate.Recipes;
+import tessera.formats.records.Content;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
@@ -41,13 +42,8 @@ public record NamedVertexFiles(FileStore files) {
   /** A name may have spaces in it if a tab sets it off. */
   private interface NamesSink extends RecordSink {
     @Override
-    default boolean hasNumericIds() {
-      return true;
-    }
-
-    @Override
-    default boolean expectsTabs() {
-      return true;
+    default Content content() {
+      return Content.of(Content.Kind.NAMES, 1);
     }
   }
 

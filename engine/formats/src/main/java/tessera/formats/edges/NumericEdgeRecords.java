@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.Row;
+import tessera.core.input.Dialect.Splitting;
 import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.RuleCounts.Count;
@@ -67,11 +68,6 @@ final class NumericEdgeRecords extends EdgeRecords {
   }
 
   @Override
-  public boolean hasNumericIds() {
-    return true;
-  }
-
-  @Override
   public void beginMatrix(MatrixMarket matrix, String location) {
     if (!kind.areEdges() || options.rows()) {
       super.beginMatrix(matrix, location);
@@ -93,13 +89,13 @@ final class NumericEdgeRecords extends EdgeRecords {
   }
 
   @Override
-  public Optional<LineParser> lineParser(Separators separators, int comment, BadRecordLog log) {
+  public Optional<LineParser> lineParser(Splitting splitting, int comment, BadRecordLog log) {
     fields.comment = comment;
     return usualLayout && redirects == null
         ? Optional.of(
             new NumericLines(
                 kind,
-                emptyFields(separators),
+                emptyFields(splitting),
                 hasNumber || rules.isFirst(),
                 rules.isEarlier(),
                 sink,
@@ -131,8 +127,8 @@ final class NumericEdgeRecords extends EdgeRecords {
     return csvLines.takePlainCsv(text, start, limit, delimiter);
   }
 
-  private NumericLines.EmptyFields emptyFields(Separators separators) {
-    if (separators == Separators.BLANKS || rules.isFirst()) {
+  private NumericLines.EmptyFields emptyFields(Splitting splitting) {
+    if (splitting == Splitting.BLANKS || rules.isFirst()) {
       return NumericLines.EmptyFields.NONE;
     }
     return options.relativeWeights() && hasNumber && kind.areEdges()

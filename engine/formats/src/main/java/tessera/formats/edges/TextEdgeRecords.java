@@ -1,13 +1,13 @@
 package tessera.formats.edges;
 
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.FileInput;
 import tessera.api.Output;
+import tessera.core.input.Dialect.Splitting;
 import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.RuleCounts.Count;
@@ -65,8 +65,8 @@ final class TextEdgeRecords extends EdgeRecords {
 
   @Override
   void setSource(RecordBatch batch, int record) {
-    if (batch.isFirstLine(record) && looksLikeHeader(batch, record)) {
-      throw new BadRecordException("an edge (to read this line as one, add --columns 0,1)");
+    if (batch.isFirstLine(record) && isUnannouncedHeader(batch, record)) {
+      throw new BadRecordException("an edge");
     }
     edges.printable = batch.isPrintable();
     edges.setSource(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
@@ -79,43 +79,32 @@ final class TextEdgeRecords extends EdgeRecords {
       return true;
     }
     RecordBatch.Column ids = batch.column(1);
-    byte first = batch.bytes()[ids.starts[record]];
-    if ((first == '[' || first == '{') && isList(batch, record)) {
+    if (holdsList(batch, record)) {
       throw new BadRecordException(
-          "one target, and not a list of them (lists are read from Parquet and JSON lines, and from text with --rows)");
+          "one target, and not a list of them (lists are read from Parquet and JSON lines, and from text with --rows or, without brackets, --list-separator)");
     }
     return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
   }
 
-  private boolean isList(RecordBatch batch, int record) {
-    return !rules.isEarlier() && !isTyped && LIST.matcher(textOf(batch, record, 1)).matches();
+  @Override
+  boolean holdsList(RecordBatch batch, int record) {
+    RecordBatch.Column ids = batch.column(1);
+    byte first = ids.missing[record] ? 0 : batch.bytes()[ids.starts[record]];
+    return (first == '[' || first == '{')
+        && !rules.isEarlier()
+        && (!isTyped || joined != null)
+        && LIST.matcher(textOf(batch, record, 1)).matches();
   }
 
   @Override
-  public LineParser inFrontOf(LineParser general, Separators separators, int comment) {
+  public LineParser inFrontOf(LineParser general, Splitting splitting, int comment) {
     boolean plain = options.rows() || (usualLayout && !needsThirdField);
-    if (!plain || !kind.areEdges() || edges.rewrites) {
+    if (!plain || joined != null || !kind.areEdges() || edges.rewrites) {
       return general;
     }
-    boolean spaces = separators == Separators.BLANKS || separators == Separators.TABS_IF_ANY;
+    boolean spaces = splitting == Splitting.BLANKS || splitting == Splitting.TABS_IF_ANY;
     return new PlainTextLines(
         options.rows(), spaces, comment, options.outputFormat(), general, sink);
-  }
-
-  @Override
-  public boolean mayBeHeader(List<String> words) {
-    return !kind.areEdges() || EdgeColumnNames.sourceAndTarget(words).isPresent();
-  }
-
-  @Override
-  public boolean hasTextIds() {
-    return kind.areEdges();
-  }
-
-  /** A list of ids is typed or pasted, and a space that names another page would go unnoticed. */
-  @Override
-  public boolean refusesBareSpaces() {
-    return (kind == Columns.IDS || kind == Columns.WEIGHTED_IDS) && !rules.isEarlier();
   }
 
   @Override
@@ -133,11 +122,6 @@ final class TextEdgeRecords extends EdgeRecords {
     edges.flush(batch.bytes());
   }
 
-  @Override
-  public boolean keepsSpaces() {
-    return kind == Columns.VALUES && !rules.isFirst();
-  }
-
   /** An id that is only looked up does no harm if the line was meant as a comment. */
   @Override
   public boolean isComment(byte[] text, int start, int end) {
@@ -152,16 +136,15 @@ final class TextEdgeRecords extends EdgeRecords {
     return !isRecord;
   }
 
-  /** Without this, a forgotten {@code --header} would silently add two vertices. */
-  private boolean looksLikeHeader(RecordBatch batch, int record) {
-    return kind.areEdges()
+  /** Earlier releases took it for a bad record, which a job may have skipped. */
+  private boolean isUnannouncedHeader(RecordBatch batch, int record) {
+    return rules.isEarlier()
+        && kind.areEdges()
         && !batch.exploded
         && split.settings().columns().isEmpty()
         && split.settings().header() == FileInput.Header.ABSENT
         && !isTyped
-        && split.settings().syntax().headerLine().isEmpty()
-        && EdgeColumnNames.areSourceAndTarget(
-            textOf(batch, record, 0), textOf(batch, record, 1), rules);
+        && EdgeColumnNames.areUsual(textOf(batch, record, 0), textOf(batch, record, 1));
   }
 
   private static String textOf(RecordBatch batch, int record, int index) {

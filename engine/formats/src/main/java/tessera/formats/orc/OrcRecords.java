@@ -73,7 +73,7 @@ public final class OrcRecords implements RecordFormat {
       input.verify(input.split.start(), input.split.end());
     } catch (BadRecordLog.LimitExceeded e) {
       throw e.at(
-          input.split.location() + ": row " + e.position, List.of(), sink.takesHeaderOption());
+          input.split.location() + ": row " + e.position, List.of(), sink.content().takesOptions());
     }
   }
 

@@ -107,7 +107,7 @@ public final class ParquetRecords implements RecordFormat {
         input.verify(input.split.start(), input.split.end());
       }
     } catch (BadRecordLog.LimitExceeded e) {
-      throw e.at(location + ": row " + e.position, List.of(), sink.takesHeaderOption());
+      throw e.at(location + ": row " + e.position, List.of(), sink.content().takesOptions());
     }
   }
 

@@ -13,6 +13,7 @@ import tessera.api.FileInput;
 import tessera.api.Records;
 import tessera.core.spi.InputRules;
 import tessera.formats.records.BatchFields;
+import tessera.formats.records.Content;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
@@ -46,20 +47,18 @@ class ParsingSink<T> implements RecordSink {
   }
 
   @Override
-  public TextLayout textLayout() {
-    return source.columns().isEmpty() && source.files().columns().isEmpty()
-        ? TextLayout.LINES
-        : TextLayout.PHRASES;
-  }
-
-  @Override
-  public boolean skipsColumns() {
-    return !source.files().columns().isEmpty();
-  }
-
-  @Override
-  public boolean needsSeveralFields() {
-    return source.columns().size() > 1;
+  public Content content() {
+    Content.Kind split =
+        source
+            .prose()
+            .map(
+                quotes ->
+                    quotes == Records.Quotes.LITERAL
+                        ? Content.Kind.LITERAL_PROSE
+                        : Content.Kind.PROSE)
+            .orElse(Content.Kind.RECORDS);
+    Content.Kind kind = namedColumns().isEmpty() ? Content.Kind.LINES : split;
+    return new Content(kind, false, source.files().columns(), source.columns().size(), rules);
   }
 
   @Override
@@ -67,14 +66,8 @@ class ParsingSink<T> implements RecordSink {
     return hasProse() ? List.of() : namedColumns();
   }
 
-  @Override
-  public boolean hasProse() {
+  private boolean hasProse() {
     return source.prose().isPresent();
-  }
-
-  @Override
-  public boolean keepsQuotes() {
-    return source.prose().equals(Optional.of(Records.Quotes.LITERAL));
   }
 
   @Override
@@ -83,16 +76,18 @@ class ParsingSink<T> implements RecordSink {
   }
 
   @Override
-  public boolean knowsHeader(List<String> names) {
+  public Naming naming(List<String> names) {
     List<String> needed = source.optionalLast() ? allButLast() : source.columns();
-    return !rules.isEarlier()
-        && needed.size() > 1
-        && needed.stream().allMatch(name -> names.stream().anyMatch(name::equalsIgnoreCase));
+    boolean known =
+        !rules.isEarlier()
+            && needed.size() > 1
+            && needed.stream().allMatch(name -> names.stream().anyMatch(name::equalsIgnoreCase));
+    return known ? Naming.KNOWN : Naming.UNKNOWN;
   }
 
   @Override
   public boolean checksComments() {
-    return source.files().syntax().comment().isEmpty() && textLayout() != TextLayout.LINES;
+    return source.files().syntax().comment().isEmpty() && !namedColumns().isEmpty();
   }
 
   @Override

@@ -34,6 +34,7 @@ import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.formats.records.ChosenColumns;
+import tessera.formats.records.Content;
 import tessera.formats.records.FormatOption;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
@@ -113,7 +114,7 @@ public final class RecordTable<T> implements KernelInput {
 
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
-    Scan.Source source = splitBytes -> List.of(files.split(input(), splitBytes));
+    Scan.Source source = splitBytes -> List.of(split(records.source(), files, splitBytes));
     if (recorded.isPresent()) {
       OwnedSplits.reload(steps, source, Layout.decode(recorded.get().layout()), input().name());
       return recorded.get();
@@ -136,7 +137,8 @@ public final class RecordTable<T> implements KernelInput {
     }
     int[] partitions = scan.assignToPartitions(steps.placement());
     long contents = Scan.hashOfFiles(scan.splits());
-    for (Split split : broadcast ? files.split(input(), Long.MAX_VALUE) : List.<Split>of()) {
+    for (Split split :
+        broadcast ? split(records.source(), files, Long.MAX_VALUE) : List.<Split>of()) {
       contents = split.isLocal() ? Stage.hash(contents, checksumOf(split, () -> {})) : contents;
     }
     byte[] whole = Wire.encode(Whole.class, new Whole(Scan.hashOfFiles(scan.splits()), contents));
@@ -150,6 +152,15 @@ public final class RecordTable<T> implements KernelInput {
       counts.put("bad_records", read.badRecords());
     }
     return new Loaded(counts, read.layout().encode());
+  }
+
+  private static <T> List<Split> split(Records.Source<T> source, RecordFiles files, long bytes)
+      throws IOException {
+    List<Split> splits = files.split(source.files(), bytes);
+    var sink = new ParsingSink<>(source, /* confirmsComments= */ true, () -> {}, _ -> {});
+    return sink.content().kind() == Content.Kind.LINES
+        ? splits
+        : files.bind(source.files(), splits, _ -> sink);
   }
 
   /** Opens each file here, if positions choose among names, since a load need read none. */
@@ -192,7 +203,7 @@ public final class RecordTable<T> implements KernelInput {
   /** From a sample of the records. */
   public static <T> InputEstimate estimate(Records<T> records, RecordFiles files)
       throws IOException {
-    List<Split> splits = files.split(records.source().files(), Scan.MAX_SPLIT_BYTES);
+    List<Split> splits = split(records.source(), files, Scan.MAX_SPLIT_BYTES);
     long count = files.estimateRecords(splits, _ -> Optional.empty());
     Map<String, Long> counts = sizesOf(splits);
     counts.put("records", count);
@@ -218,7 +229,7 @@ public final class RecordTable<T> implements KernelInput {
   /** Visits all records, without a table. */
   public static <T> void read(
       Records.Source<T> source, RecordFiles files, Consumer<? super T> visitor) throws IOException {
-    for (Split split : files.split(source.files(), Scan.MAX_SPLIT_BYTES)) {
+    for (Split split : split(source, files, Scan.MAX_SPLIT_BYTES)) {
       files.read(
           split, new ParsingSink<>(source, /* confirmsComments= */ false, () -> {}, visitor));
     }
@@ -330,7 +341,7 @@ public final class RecordTable<T> implements KernelInput {
   }
 
   private void parseAll(TaskThread thread, Consumer<Object> visitor) throws IOException {
-    List<Split> all = files.split(input(), Long.MAX_VALUE);
+    List<Split> all = split(records.source(), files, Long.MAX_VALUE);
     Whole loaded = Wire.decode(Whole.class, splits.description());
     if (Scan.hashOfFiles(all) != loaded.files) {
       throw Scan.changed(input().name());

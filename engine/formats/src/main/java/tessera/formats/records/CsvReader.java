@@ -6,13 +6,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import tessera.core.input.Dialect;
 import tessera.core.input.Split;
 import tessera.core.spi.InputRules;
 
 /**
  * Reads CSV as RFC 4180 defines it, with LF or CRLF line ends and the separator of its {@link
- * TextDialect}. Empty lines are skipped. In Spark's dialect a backslash within quotes also escapes
- * a quote or another backslash.
+ * Dialect}. Empty lines are skipped. In Spark's dialect a backslash within quotes also escapes a
+ * quote or another backslash.
  *
  * <p>A quoted field may hold line breaks, so not every line starts a record. Two rules let a split
  * find its first record exactly, whatever is in the file, without reading it from the start:
@@ -56,7 +57,7 @@ final class CsvReader {
   /** The last record's fields, with their quotes. */
   private final FieldRanges fields = new FieldRanges();
 
-  CsvReader(TextWindow window, TextDialect dialect, Split split) {
+  CsvReader(TextWindow window, Dialect dialect, Split split) {
     delimiter = (byte) dialect.separator();
     delimiters = ByteSearch.eightTimes(delimiter);
     quotes = dialect.quotes();
@@ -68,7 +69,7 @@ final class CsvReader {
   }
 
   /** The start of some record at or before a position. The first record is at {@code first}. */
-  static long findRecordStart(OpenSplit input, TextDialect dialect, long first, long position)
+  static long findRecordStart(OpenSplit input, Dialect dialect, long first, long position)
       throws IOException {
     for (long margin = SEARCH_MARGIN_BYTES; ; margin *= 8) {
       long from = position - margin - MULTILINE_BYTES;
@@ -143,12 +144,15 @@ final class CsvReader {
     int[] columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
     RecordBatch batch =
         new RecordBatch(Collections.nCopies(columns.length, ValueType.TEXT), log, sink);
-    boolean refusesBareSpaces = sink.refusesBareSpaces();
-    boolean readsNullMarker = sink.readsNullMarker();
+    boolean refusesBareSpaces = sink.content().refusesBareSpaces();
+    boolean readsNullMarker = sink.content().hasMarkers();
     while (window.position() < end && !window.atEnd()) {
       if (!window.hasWholeLine()) {
         batch.flush();
         window.rejectLongLine(log, TextWindow.LONGEST_LINE);
+        continue;
+      }
+      if (window.skipRepeatedHeader()) {
         continue;
       }
       // Only between batches, which keeps the order, and costs other files nothing.
@@ -223,7 +227,7 @@ final class CsvReader {
     }
     if (isComment && sink.checksComments() && FieldRanges.mayStartWithId(window.buffer, start)) {
       batch.flush();
-      int copy = fill(batch, columns, next, sink.readsNullMarker());
+      int copy = fill(batch, columns, next, sink.content().hasMarkers());
       batch.locate(window.position(), copy, copy + line.length);
       sink.requireComment(batch);
     }

@@ -1,8 +1,9 @@
 package tessera.formats.records;
 
-import java.nio.charset.StandardCharsets;
 import java.util.Collections;
-import tessera.formats.records.RecordSink.Separators;
+import java.util.stream.Stream;
+import tessera.core.input.Dialect;
+import tessera.core.input.Dialect.Splitting;
 
 /**
  * Turns lines of fields with spaces or tabs between them into batches, without copying. Blank lines
@@ -11,13 +12,15 @@ import tessera.formats.records.RecordSink.Separators;
 final class DelimitedLines implements LineParser {
   private final Selection selection;
   private final int[] columns;
-  private final Separators separators;
-  private final int guessedWidth;
+  private final Splitting splitting;
+
+  /** How many fields the first line has, if a line with fewer would shift the columns; or 0. */
+  private final int usualFields;
+
   private final int comment;
-  private final boolean readsNullMarker;
+  private final boolean hasMarkers;
   private final boolean trim;
   private final boolean unquotes;
-  private final boolean unquotesWords;
   private final boolean checksComments;
   private final RecordSink sink;
   private final BadRecordLog log;
@@ -25,25 +28,25 @@ final class DelimitedLines implements LineParser {
   private final FieldRanges fields = new FieldRanges();
   private final FieldRanges words = new FieldRanges();
 
-  /**
-   * @param guessedWidth how many fields the first lines have, if only those spoke for tabs; or 0
-   */
   DelimitedLines(
       Selection selection,
-      Separators separators,
-      int guessedWidth,
-      TextDialect dialect,
+      Splitting splitting,
+      Dialect dialect,
       OpenSplit input,
       RecordSink sink,
       BadRecordLog log) {
-    this.guessedWidth = guessedWidth;
+    Content content = sink.content();
+    boolean tabsWereBound = splitting == Splitting.TABS_IF_ANY && content.choosesColumns();
+    usualFields = tabsWereBound ? dialect.firstLine().map(Dialect.Shape::fields).orElse(0) : 0;
     comment = dialect.comment();
-    readsNullMarker = sink.readsNullMarker();
+    hasMarkers = content.hasMarkers();
     this.selection = selection;
-    this.separators = separators;
-    trim = dialect.padded() && !sink.keepsSpaces();
-    unquotes = dialect.padded() && !input.rules.isEarlier() && !sink.keepsQuotes();
-    unquotesWords = !TextDialect.isNamedAsOutput(input.split.location());
+    this.splitting = splitting;
+    trim = dialect.padded() && !content.keepsSpaces();
+    unquotes =
+        dialect.padded()
+            && !input.rules.isEarlier()
+            && content.kind() != Content.Kind.LITERAL_PROSE;
     checksComments = !input.rules.isEarlier() && sink.checksComments();
     this.log = log;
     this.sink = sink;
@@ -61,10 +64,7 @@ final class DelimitedLines implements LineParser {
   }
 
   private int parseLine(byte[] text, int start, long base) {
-    boolean marked =
-        text[start] < 0
-            && TextWindow.isByteOrderMark(text, start)
-            && sink.skipsInnerByteOrderMarks();
+    boolean marked = text[start] < 0 && TextWindow.isByteOrderMark(text, start) && hasMarkers;
     int first = marked ? start + TextWindow.BYTE_ORDER_MARK_BYTES : start;
     int next = split(text, first);
     if (fields.count == 0) {
@@ -89,20 +89,15 @@ final class DelimitedLines implements LineParser {
     // In this order, since an empty string in quotes is no null.
     fill(text, next);
     if (unquotes) {
-      unquote(text, first);
+      unquote(text);
     }
     batch.addLine(base + start, start, next, fields);
     return next;
   }
 
-  private void unquote(byte[] text, int line) {
+  private void unquote(byte[] text) {
     for (int field = 0; field < fields.count; field++) {
-      int start = fields.starts[field];
-      if (text[start] == '"'
-          && (unquotesWords
-              || separators != Separators.BLANKS
-              || text[fields.ends[field]] == '\t'
-              || (start > line && text[start - 1] == '\t'))) {
+      if (text[fields.starts[field]] == '"') {
         fields.unquote(text, field);
         for (int i = 0; i < columns.length; i++) {
           if (columns[i] == field) {
@@ -123,35 +118,41 @@ final class DelimitedLines implements LineParser {
       column.ends[record] = present ? fields.ends[columns[i]] : next;
       column.missing[record] =
           column.starts[record] == column.ends[record]
-              || (readsNullMarker
+              || (hasMarkers
                   && FieldRanges.isNullMarker(text, column.starts[record], column.ends[record]));
     }
   }
 
   /** Finds a line's fields, of which a blank one has none, and returns where the next begins. */
   private int split(byte[] text, int start) {
-    if (separators == Separators.BLANKS) {
+    if (splitting == Splitting.BLANKS) {
       return fields.splitAtBlanks(text, start);
     }
     int next = fields.splitAtTabs(text, start, trim);
-    if (separators == Separators.TABS_IF_ENOUGH) {
+    if (splitting == Splitting.TABS_IF_ENOUGH) {
       boolean enough = fields.count > 1 && selection.accepts(fields.count) && !isBlank(text, start);
       return enough ? next : fields.splitAtBlanks(text, start);
     }
     if (isBlank(text, start)
-        || (fields.count == 1 && separators == Separators.TABS_IF_ANY)
-        || (fields.count < guessedWidth && hasSpacesForTabs(text, start))) {
+        || (fields.count == 1 && splitting == Splitting.TABS_IF_ANY)
+        || (fields.count < usualFields && hasSpacesForTabs(text, start))) {
       return fields.splitAtBlanks(text, start);
     }
     fields.dropEmptyBeyond(selection.mostFields());
     return next;
   }
 
+  /** Whether a line that has too few tabs makes up for them with spaces between numbers or URLs. */
   private boolean hasSpacesForTabs(byte[] text, int start) {
-    int next = words.splitAtBlanks(text, start);
-    return words.count == guessedWidth
-        && TabsOrBlanks.hasSpacesForTabs(
-            new String(text, start, next - start, StandardCharsets.ISO_8859_1));
+    var _ = words.splitAtBlanks(text, start);
+    return words.count == usualFields
+        && fields.toStrings(text).stream()
+            .allMatch(
+                field ->
+                    field.contains(" ")
+                        ? Stream.of(field.split(" +", -1))
+                            .allMatch(word -> FirstLines.isNumber(word) || FirstLines.isUrl(word))
+                        : !field.isEmpty());
   }
 
   private static boolean isBlank(byte[] text, int start) {

@@ -71,15 +71,25 @@ final class FormatDetection {
 
   /** It tells Parquet without its libraries, which take 0.4 s to load. */
   static InputKind kindOf(OpenSplit input, RecordSink sink) throws IOException {
-    String magic =
-        new String(
-            input.peekFrom(0).readNBytes(Compression.MAGIC_BYTES), StandardCharsets.ISO_8859_1);
+    String magic = magicOf(input);
     if (PARQUET.matcher(magic).lookingAt()) {
       return InputKind.PARQUET;
     }
     return of(input) instanceof TextFormat text
-        ? TextDialect.of(input, text, sink).kind()
+        ? text.kindOf(input, sink)
         : magic.startsWith("ORC") ? InputKind.ORC : InputKind.WAT;
+  }
+
+  /** Empty unless the file is text with fields between separators. */
+  static Optional<TextBinding> textBinding(OpenSplit input, RecordSink sink) throws IOException {
+    return !PARQUET.matcher(magicOf(input)).lookingAt() && of(input) instanceof TextFormat text
+        ? text.binding(input, sink)
+        : Optional.empty();
+  }
+
+  private static String magicOf(OpenSplit input) throws IOException {
+    return new String(
+        input.peekFrom(0).readNBytes(Compression.MAGIC_BYTES), StandardCharsets.ISO_8859_1);
   }
 
   static RecordFormat of(OpenSplit input) throws IOException {

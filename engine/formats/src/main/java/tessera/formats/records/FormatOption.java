@@ -30,6 +30,7 @@ public enum FormatOption {
   FORCE_CSV("--csv", CSV),
   CSV_ESCAPE("--csv-escape", CSV),
   SEPARATOR("--separator", TEXT, CSV),
+  LIST_SEPARATOR("--list-separator", TEXT, CSV, JSON, PARQUET),
   COMMENT("--comment", TEXT, CSV),
   ROWS("--rows", TEXT),
   SKIP_IF("--skip-if", TEXT, CSV, JSON, PARQUET),
@@ -71,6 +72,7 @@ public enum FormatOption {
       case FORCE_CSV -> input.csv();
       case CSV_ESCAPE -> input.backslashEscapes();
       case SEPARATOR -> !input.syntax().separator().isEmpty();
+      case LIST_SEPARATOR -> input.syntax().lists().isPresent();
       case COMMENT -> !input.syntax().comment().isEmpty();
       case ROWS, SKIP_IF, WHERE, LATEST_BY, NORMALIZE, REDIRECTS -> false;
     };

@@ -21,7 +21,7 @@ import tessera.core.spi.FileStore;
 final class HeaderFiles {
   private static final Pattern NAME =
       Pattern.compile("(?is)((?:.*/)?(?:[^/]*?(?=[-_.]))?)[-_.]?headers?(\\.(csv|tsv|txt))?");
-  private static final Pattern NAMES = Pattern.compile("(?![-0-9#{]|.*://)(.+)\\R?");
+  private static final Pattern NAMES = Pattern.compile("(?![-0-9#{]|.*://)(.+)\\s*");
   private static final int LONGEST_BYTES = 1 << 14;
 
   private HeaderFiles() {}
@@ -68,7 +68,9 @@ final class HeaderFiles {
     FileInput settings =
         split
             .settings()
-            .withSyntax(new FileInput.Syntax(syntax.separator(), syntax.comment(), line));
+            .withSyntax(
+                new FileInput.Syntax(
+                    syntax.separator(), syntax.comment(), line, syntax.listSeparator()));
     return new Split(
         split.location(),
         split.start(),

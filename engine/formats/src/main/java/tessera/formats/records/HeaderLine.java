@@ -1,6 +1,5 @@
 package tessera.formats.records;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayInputStream;
@@ -9,49 +8,89 @@ import java.util.List;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Dialect;
+import tessera.core.input.Dialect.Trait;
 import tessera.core.input.Split;
-import tessera.core.spi.InputRules;
-import tessera.formats.compression.Compression;
 
 /**
  * The names of a text or CSV file's columns.
  *
  * @param names empty if the file has no header
  * @param tabSeparated whether tabs are between the names
+ * @param text the line as it is written, if it is no comment
  */
-record HeaderLine(List<String> names, boolean tabSeparated) {
-  static final HeaderLine NONE = new HeaderLine(List.of(), false);
+@SuppressWarnings("ArrayRecordComponent") // It is never compared.
+record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
+  static final HeaderLine NONE = new HeaderLine(List.of(), false, new byte[0]);
 
   /** Whether a split that does not start the file must read its first lines too. */
-  static boolean mayExist(TextDialect dialect, FileInput settings) {
+  static boolean mayExist(InputKind kind, Dialect dialect, FileInput settings, Content content) {
+    boolean stated = dialect.firstLine().isEmpty();
     return !settings.header().isAbsent()
         || !settings.syntax().headerLine().isEmpty()
-        || dialect.kind() == InputKind.MATRIX_MARKET;
+        || kind == InputKind.MATRIX_MARKET
+        || (!stated && isOptional(settings, content));
+  }
+
+  /** Whether the file has a header only if its first line {@linkplain #isDetected shows so}. */
+  static boolean isOptional(FileInput settings, Content content) {
+    return switch (settings.header()) {
+      case DETECTED, NAMED -> true;
+      case PRESENT, LAST_COMMENT, NONE -> false;
+      case ABSENT -> content.isList() && settings.syntax().headerLine().isEmpty();
+      // A list has the options of the links, but needs a header only if a column is named.
+      case AFTER_COMMENTS ->
+          content.isList()
+              && !content.rules().isFirst()
+              && content.chosen().stream().allMatch(ChosenColumns::isPosition);
+    };
+  }
+
+  /** Whether a first line of these fields is such a header. */
+  static boolean isDetected(List<String> fields, FileInput settings, RecordSink sink) {
+    Content content = sink.content();
+    boolean byNamesAlone =
+        settings.header() == FileInput.Header.ABSENT
+            || (settings.header() == FileInput.Header.NAMED && !content.numericIds())
+            || (content.areLinks() && !content.numericIds());
+    boolean cannotBeRecord =
+        content.kind() == Content.Kind.REDIRECTS
+            && content.numericIds()
+            && fields.stream().noneMatch(field -> field.matches("[-+]?[0-9].*"));
+    return sink.naming(fields) == RecordSink.Naming.KNOWN
+        || cannotBeRecord
+        || (!byNamesAlone && areWords(fields));
   }
 
   /** Reads any header at the window's cursor, and leaves the cursor at the first record. */
   static HeaderLine read(
-      TextWindow window,
-      TextDialect dialect,
-      OpenSplit input,
-      Compression compression,
-      RecordSink sink)
+      TextWindow window, InputKind kind, Dialect dialect, OpenSplit input, RecordSink sink)
       throws IOException {
     Split split = input.split;
-    if (sink.textLayout() != RecordSink.TextLayout.LINES && window.lineHasCarriageReturn()) {
+    if (kind != InputKind.LINES && window.lineHasCarriageReturn()) {
       throw new BadInputException(
           split.location() + ": its lines end in CR alone; convert them to LF or CRLF");
-    } else if (dialect.kind() == InputKind.MATRIX_MARKET) {
+    } else if (kind == InputKind.MATRIX_MARKET) {
       sink.beginMatrix(MatrixMarket.read(window, split.location()), split.location());
       return NONE;
-    } else if (dialect.kind() == InputKind.JSON || !mayExist(dialect, split.settings())) {
+    } else if (kind == InputKind.JSON
+        || !mayExist(kind, dialect, split.settings(), sink.content())) {
       return NONE;
-    } else if (split.settings().header().isAbsent()) {
+    } else if (split.settings().header().isAbsent()
+        && !split.settings().syntax().headerLine().isEmpty()) {
       return of(split.settings().syntax().headerLine().getBytes(UTF_8), dialect, input, sink);
+    } else if (isOptional(split.settings(), sink.content())
+        && !input.rules.isEarlier()
+        && !dialect
+            .firstLine()
+            .filter(shape -> shape.traits().contains(Trait.HEADER))
+            .isPresent()) {
+      // The comments are left too, since the sink may take some for records.
+      return NONE;
     }
     boolean inComment =
         split.settings().header() == FileInput.Header.LAST_COMMENT
-            && dialect.comment() != TextDialect.NO_COMMENT;
+            && dialect.comment() != Dialect.NO_COMMENT;
     HeaderLine lastComment = NONE;
     while (!window.atEnd()) {
       boolean wholeLine = window.hasWholeLine();
@@ -66,41 +105,13 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
         return chooseHeader(
             window, dialect, split, at(window, 0, dialect, input, sink), lastComment, sink);
       }
-      if (comment
-          && mayBeFirstRecord(window, input, sink)
-          && !followsComments(dialect, input, compression, sink)) {
-        return NONE;
-      }
       lastComment = comment ? at(window, 1, dialect, input, sink) : lastComment;
       window.skipLine(Long.MAX_VALUE);
     }
     return NONE;
   }
 
-  /** Where no header need follow, the sink must see a comment that ends in a number. */
-  private static boolean mayBeFirstRecord(TextWindow window, OpenSplit input, RecordSink sink) {
-    return input.split.settings().header() == FileInput.Header.DETECTED
-        && sink.checksComments()
-        && !input.rules.isEarlier()
-        && FieldRanges.mayStartWithId(window.buffer, window.cursor)
-        && new String(
-                window.buffer,
-                window.cursor,
-                window.endOfLine(window.cursor) - window.cursor,
-                UTF_8)
-            .matches("(?s).*[0-9]\\W*");
-  }
-
-  /** Whether the first line that is no comment is a header that the sink knows. */
-  private static boolean followsComments(
-      TextDialect dialect, OpenSplit input, Compression compression, RecordSink sink)
-      throws IOException {
-    List<String> lines = TextDialect.firstLines(input.head(compression), dialect.comment());
-    return !lines.isEmpty()
-        && sink.knowsHeader(of(lines.getFirst().getBytes(ISO_8859_1), dialect, input, sink).names);
-  }
-
-  private static HeaderLine of(byte[] line, TextDialect dialect, OpenSplit input, RecordSink sink)
+  private static HeaderLine of(byte[] line, Dialect dialect, OpenSplit input, RecordSink sink)
       throws IOException {
     TextWindow apart = new TextWindow(new ByteArrayInputStream(line), 0, line.length);
     return apart.hasWholeLine() ? at(apart, 0, dialect, input, sink) : NONE;
@@ -108,15 +119,35 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
 
   /** The names in the line at the cursor, after so many bytes. */
   private static HeaderLine at(
-      TextWindow window, int skipped, TextDialect dialect, OpenSplit input, RecordSink sink)
+      TextWindow window, int skipped, Dialect dialect, OpenSplit input, RecordSink sink)
       throws IOException {
+    byte[] text = skipped == 0 ? window.line() : new byte[0];
     if (dialect.isCsv()) {
       window.cursor += skipped;
-      return new HeaderLine(new CsvReader(window, dialect, input.split).peekNames(), false);
+      return new HeaderLine(new CsvReader(window, dialect, input.split).peekNames(), false, text);
     }
-    boolean tsv = dialect.isTsv() && !input.rules.isFirst();
-    boolean onlyTabs = tsv && sink.textLayout() == RecordSink.TextLayout.PHRASES;
-    return ofText(window.buffer, window.cursor + skipped, tsv, onlyTabs, input.rules);
+    boolean tsv = dialect.separator() == '\t' && !input.rules.isFirst();
+    FieldRanges fields = new FieldRanges();
+    fields.splitAtTabs(window.buffer, window.cursor + skipped, /* trim= */ true);
+    fields.dropEmptyBeyond(input.rules.isFirst() ? Integer.MAX_VALUE : 0);
+    List<String> names = fields.toStrings(window.buffer);
+    if ((tsv && sink.content().hasPhrases())
+        || (names.size() > 1 && (tsv || !names.subList(1, names.size()).contains("")))) {
+      return new HeaderLine(names, true, text);
+    }
+    fields.splitAtBlanks(window.buffer, window.cursor + skipped);
+    return new HeaderLine(fields.toStrings(window.buffer), false, text);
+  }
+
+  /**
+   * Whether a later line that equals it is a copy of it. One word may be a record of its own, and
+   * so may the numbers that pandas gives its columns.
+   */
+  boolean mayBeRepeated(Content content) {
+    return !content.rules().isEarlier()
+        && content.kind() != Content.Kind.LINES
+        && (names.size() > 1 || content.numericIds())
+        && !(content.numericIds() && names.stream().allMatch(FirstLines::isNumber));
   }
 
   /**
@@ -124,31 +155,29 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
    */
   private static HeaderLine chooseHeader(
       TextWindow window,
-      TextDialect dialect,
+      Dialect dialect,
       Split split,
       HeaderLine line,
       HeaderLine lastComment,
       RecordSink sink)
       throws IOException {
     boolean placed = split.settings().header() == FileInput.Header.AFTER_COMMENTS;
-    boolean optional =
-        split.settings().header() == FileInput.Header.DETECTED || (placed && sink.mayLackHeader());
-    if (optional
-        && !(line.isWords() && sink.mayBeHeader(line.names))
-        && !sink.knowsHeader(line.names)) {
+    boolean optional = isOptional(split.settings(), sink.content());
+    if (optional && sink.content().rules().isEarlier() && !areWords(line.names)) {
       return NONE;
     }
-    if (!placed && !lastComment.names.isEmpty() && !(optional && sink.knowsHeader(line.names))) {
-      if (!sink.hasNumericIds()) {
+    boolean known = optional && sink.naming(line.names) == RecordSink.Naming.KNOWN;
+    if (!placed && !lastComment.names.isEmpty() && !known) {
+      if (!sink.content().numericIds()) {
         throw new BadInputException(
             split.location()
                 + ": the file starts with comments, so its header could be either of two lines; add"
                 + " --header-line after-comments or --header-line last-comment");
-      } else if (!line.isWords()) {
+      } else if (!optional && !areWords(line.names)) {
         return lastComment;
       }
     }
-    if (line.isData()) {
+    if (line.isData(sink.content())) {
       throw notNames(split);
     }
     if (dialect.isCsv()) {
@@ -159,20 +188,6 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     return line;
   }
 
-  private static HeaderLine ofText(
-      byte[] text, int start, boolean namedTsv, boolean onlyTabs, InputRules rules) {
-    FieldRanges fields = new FieldRanges();
-    fields.splitAtTabs(text, start, /* trim= */ true);
-    fields.dropEmptyBeyond(rules.isFirst() ? Integer.MAX_VALUE : 0);
-    List<String> names = fields.toStrings(text);
-    if (onlyTabs
-        || (names.size() > 1 && (namedTsv || !names.subList(1, names.size()).contains("")))) {
-      return new HeaderLine(names, true);
-    }
-    fields.splitAtBlanks(text, start);
-    return new HeaderLine(fields.toStrings(text), false);
-  }
-
   private HeaderLine orRefuse(Split split) {
     if (names.isEmpty()) {
       throw new BadInputException(
@@ -181,16 +196,24 @@ record HeaderLine(List<String> names, boolean tabSeparated) {
     return this;
   }
 
-  private boolean isWords() {
+  private static boolean areWords(List<String> names) {
     return !names.isEmpty()
         && names.stream().allMatch(name -> name.matches("[\\p{L}_][\\p{L}\\p{N}_ ]*"));
   }
 
-  /** Whether it is all numbers or URLs. pandas calls columns without names 0, 1 and so on. */
-  private boolean isData() {
+  /**
+   * Whether it is all numbers or URLs. pandas calls columns without names 0, 1 and so on, and a
+   * frame of vectors may have only some of those.
+   */
+  private boolean isData(Content content) {
     boolean positions =
         !names.isEmpty()
-            && IntStream.range(0, names.size()).allMatch(i -> names.get(i).equals(i + ""));
+            && IntStream.range(0, names.size())
+                .allMatch(
+                    i ->
+                        content.kind() == Content.Kind.VECTORS
+                            ? ChosenColumns.isPosition(names.get(i))
+                            : names.get(i).equals(i + ""));
     return !positions && names.stream().allMatch(name -> name.matches("-?[0-9.]+|https?://.*"));
   }
 

@@ -392,7 +392,7 @@ public final class RecordBatch {
     notePrintable(fields.printable);
     if (!fields.printable
         && TextWindow.isByteOrderMark(bytes, start)
-        && sink.skipsInnerByteOrderMarks()) {
+        && sink.content().hasMarkers()) {
       for (Column column : columns) {
         if (column.starts[count] == start && !column.missing[count]) {
           column.starts[count] += TextWindow.BYTE_ORDER_MARK_BYTES;

@@ -82,6 +82,16 @@ public record RecordFiles(FileStore files) {
   }
 
   /**
+   * Gives the splits of an input the dialects in which such sinks are to read them, or throws if
+   * their first lines leave a doubt. It opens a file or so for each location and suffix, and none
+   * if the job has recorded the binding.
+   */
+  public List<Split> bind(FileInput input, List<Split> splits, Function<Split, RecordSink> sinks)
+      throws IOException {
+    return files.rules().isEarlier() ? splits : new InputBinding(this, input, sinks).apply(splits);
+  }
+
+  /**
    * Hands over each record of the split exactly once, in the file's order. The caller adds up the
    * bad records of all splits, and checks the total.
    */

@@ -3,32 +3,18 @@ package tessera.formats.records;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.BadInputException;
+import tessera.core.input.Dialect.Splitting;
 import tessera.core.spi.InputRules;
 
 /** Takes the records of one split. An exception that it throws ends the read, and is passed on. */
 public interface RecordSink {
-  /** How a line of text is cut into fields. */
-  enum TextLayout {
-    /** At spaces and tabs; in a tab-separated file, as {@link Separators} says. */
-    WORDS,
-    /** The same, but a tab-separated file is never split at spaces. */
-    PHRASES,
-    /** Not at all, even if the file is named as CSV or JSON. */
-    LINES,
-    /** At spaces and tabs, into a key and its values, which are read as a list is. */
-    ROWS
-  }
-
-  /** What is between the fields of one file of text. */
-  enum Separators {
-    /** Runs of spaces and tabs. */
-    BLANKS,
-    /** Single tabs, so that a field may be empty or have spaces in it. */
-    TABS,
-    /** Single tabs in a line that has any, and otherwise spaces. */
-    TABS_IF_ANY,
-    /** As in release 0.1.0: single tabs in a line that has enough, and otherwise blanks. */
-    TABS_IF_ENOUGH
+  /** What a file's first line says of itself, by its names. */
+  enum Naming {
+    UNKNOWN,
+    /** It may be a record, but would be harmful as one if it is a header. */
+    DOUBTFUL,
+    /** It has the very names of the columns that the sink looks for. */
+    KNOWN
   }
 
   /** Rows of a file, numbered from 0, up to but not including the end. */
@@ -39,73 +25,17 @@ public interface RecordSink {
     private static final long serialVersionUID = 1;
   }
 
-  default TextLayout textLayout() {
-    return TextLayout.WORDS;
-  }
-
-  /** Whether a line of words cannot be a record, and so may be taken for a header. */
-  default boolean hasNumericIds() {
-    return false;
-  }
-
-  /** Whether a first line of these words is a header, in a file that need not have one. */
-  default boolean mayBeHeader(List<String> words) {
-    return true;
-  }
-
-  /** Whether a first line of these names is a header there, even if they are not plain words. */
-  default boolean knowsHeader(List<String> names) {
-    return false;
-  }
-
   /** Called first. */
   default void useRules(InputRules rules) {}
 
-  /** Whether any words make a record, so that a line which is meant as none may pass for one. */
-  default boolean hasTextIds() {
-    return false;
+  /** What it takes lines of text for. */
+  default Content content() {
+    return Content.of(Content.Kind.RECORDS, 1);
   }
 
-  /** Whether the user chose the columns, so that a line may have others. */
-  default boolean skipsColumns() {
-    return false;
-  }
-
-  /** Whether a line that is one field cannot be a record. */
-  default boolean needsSeveralFields() {
-    return false;
-  }
-
-  /** Whether {@code \N} without quotes is a null, as in the exports of Hive and databases. */
-  default boolean readsNullMarker() {
-    return false;
-  }
-
-  /**
-   * Whether a line without names is read as source, target and weight, with no option saying so.
-   */
-  default boolean takesFirstFieldsAsEdge() {
-    return false;
-  }
-
-  /** Whether the job has no use for an edge's weight, so that nothing speaks for a third field. */
-  default boolean ignoresWeights() {
-    return false;
-  }
-
-  /** As {@link #takesFirstFieldsAsEdge}, for a line that is read as one vector. */
-  default boolean takesAllFieldsAsVector() {
-    return false;
-  }
-
-  /** Whether any line may start with a byte-order mark, as when files were joined. */
-  default boolean skipsInnerByteOrderMarks() {
-    return false;
-  }
-
-  /** Whether a field of CSV that has spaces at its ends, and no quotes, is a bad record. */
-  default boolean refusesBareSpaces() {
-    return false;
+  /** Of a first line of text with these fields. */
+  default Naming naming(List<String> fields) {
+    return Naming.UNKNOWN;
   }
 
   /** Columns that are null where a file of Parquet or JSON lacks them. */
@@ -121,39 +51,6 @@ public interface RecordSink {
   }
 
   /**
-   * Whether {@code --header} and {@code --max-bad-records} apply to such a file, and so are worth
-   * advising.
-   */
-  default boolean takesHeaderOption() {
-    return true;
-  }
-
-  /** Whether the file goes with another, whose options it has but whose header it may lack. */
-  default boolean mayLackHeader() {
-    return false;
-  }
-
-  /** Whether a file with tabs is tab-separated even if neither its name nor its header says so. */
-  default boolean expectsTabs() {
-    return false;
-  }
-
-  /** Whether fields hold whole texts, so that spaces cannot separate them. */
-  default boolean hasProse() {
-    return false;
-  }
-
-  /** Whether a quote in TSV is always a character like any other. */
-  default boolean keepsQuotes() {
-    return false;
-  }
-
-  /** Whether spaces next to a tab belong to the field, as in what a job wrote. */
-  default boolean keepsSpaces() {
-    return false;
-  }
-
-  /**
    * Whether a row with a list gives a record for each element, as SQL's {@code explode_outer} does.
    * All the lists that are selected must then be fields of one.
    */
@@ -163,7 +60,7 @@ public interface RecordSink {
 
   /**
    * Whether to skip a line of text that begins with the comment sign. Of a line of {@link
-   * TextLayout#ROWS}, the sink sees only the first field.
+   * Content.Kind#ROWS}, the sink sees only the first field.
    */
   default boolean isComment(byte[] text, int start, int end) {
     return true;
@@ -203,12 +100,12 @@ public interface RecordSink {
    * After {@link #select}, for rows or fields between blanks: a parser that may take the plainest
    * lines itself, and that leaves the others to the general one.
    */
-  default LineParser inFrontOf(LineParser general, Separators separators, int comment) {
+  default LineParser inFrontOf(LineParser general, Splitting splitting, int comment) {
     return general;
   }
 
   /** After {@link #select}, for text: a parser of the sink's own, to use in place of batches. */
-  default Optional<LineParser> lineParser(Separators separators, int comment, BadRecordLog log) {
+  default Optional<LineParser> lineParser(Splitting splitting, int comment, BadRecordLog log) {
     return Optional.empty();
   }
 

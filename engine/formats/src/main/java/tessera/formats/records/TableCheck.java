@@ -147,18 +147,13 @@ public final class TableCheck {
     }
 
     @Override
-    public TextLayout textLayout() {
-      return reader.textLayout();
+    public Content content() {
+      return reader.content();
     }
 
     @Override
-    public boolean hasNumericIds() {
-      return reader.hasNumericIds();
-    }
-
-    @Override
-    public boolean knowsHeader(List<String> names) {
-      return reader.knowsHeader(names);
+    public Naming naming(List<String> fields) {
+      return reader.naming(fields);
     }
 
     /**

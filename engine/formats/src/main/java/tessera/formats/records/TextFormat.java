@@ -2,7 +2,6 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,10 +9,10 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
+import tessera.core.input.Dialect;
+import tessera.core.input.Dialect.Splitting;
 import tessera.core.input.Split;
 import tessera.formats.compression.Compression;
-import tessera.formats.records.RecordSink.Separators;
-import tessera.formats.records.RecordSink.TextLayout;
 
 /**
  * Text, CSV and JSON lines. A record belongs to the split that holds its first byte. A compressed
@@ -23,6 +22,9 @@ import tessera.formats.records.RecordSink.TextLayout;
  */
 record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolean byteOrderMark)
     implements RecordFormat {
+  private static final Pattern NAMED_JSON =
+      Pattern.compile("(?is).*\\.(json|jsonl|ndjson)(\\.[a-z0-9]+)?");
+  private static final Pattern JSON_OBJECT = Pattern.compile("\\s*\\{\\s*\"[^\"]*\"\\s*:");
   private static final Pattern COMMENT_SIGN = Pattern.compile("\"([%#;!]|/(?=/))");
   private static final Pattern NULL_MARKER = Pattern.compile("\\\\N(\\W|\\\\x01)");
   private static final int PLAIN_SAMPLE_BYTES = 1 << 15;
@@ -40,26 +42,78 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       if (String.valueOf(e.getMessage()).contains(CsvReader.SPARK_DIALECT)) {
         throw new BadInputException(place + ": " + e.getMessage());
       }
-      throw e.at(place, advice(input, e, line, sink), sink.takesHeaderOption());
+      throw e.at(place, advice(input, e, line, sink), sink.content().takesOptions());
     }
+  }
+
+  /** What a file holds, and how its lines are split. */
+  private record Reading(InputKind kind, Dialect dialect) {}
+
+  /** A job that takes whole lines takes those of any text. */
+  InputKind kindOf(OpenSplit input, RecordSink sink) throws IOException {
+    return readingOf(input, sink).kind;
+  }
+
+  /** Empty unless the file has fields between separators. */
+  Optional<TextBinding> binding(OpenSplit input, RecordSink sink) throws IOException {
+    String head = input.head(compression);
+    return sink.content().kind() == Content.Kind.LINES || selfDescribing(input, head).isPresent()
+        ? Optional.empty()
+        : Optional.of(new TextBinding(input.split, this, head, sink));
+  }
+
+  private static Optional<InputKind> selfDescribing(OpenSplit input, String head) {
+    if (head.regionMatches(true, 0, MatrixMarket.BANNER, 0, MatrixMarket.BANNER.length())) {
+      return Optional.of(InputKind.MATRIX_MARKET);
+    }
+    return NAMED_JSON.matcher(input.split.location()).matches()
+            || JSON_OBJECT.matcher(head).lookingAt()
+        ? Optional.of(InputKind.JSON)
+        : Optional.empty();
+  }
+
+  private Reading readingOf(OpenSplit input, RecordSink sink) throws IOException {
+    Optional<Dialect> bound = input.split.dialect();
+    Dialect dialect;
+    if (sink.content().kind() == Content.Kind.LINES) {
+      return new Reading(InputKind.LINES, words('#'));
+    } else if (input.rules.isEarlier()) {
+      dialect = EarlierDialect.of(this);
+    } else if (bound.isPresent() && bound.get().firstLine().isEmpty()) {
+      dialect = bound.get();
+    } else {
+      String head = input.head(compression);
+      Optional<InputKind> other = selfDescribing(input, head);
+      if (other.isPresent()) {
+        return new Reading(other.get(), words('%'));
+      }
+      dialect = new TextBinding(input.split, this, head, sink).obeying(bound);
+    }
+    return new Reading(dialect.isCsv() ? InputKind.CSV : InputKind.TEXT, dialect);
+  }
+
+  private static Dialect words(char comment) {
+    return new Dialect(Splitting.BLANKS, ' ', comment, false, true, Optional.empty());
   }
 
   private void parse(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
     if (compression == Compression.NONE) {
-      readPlain(input, TextDialect.of(input, this, sink), sink, log);
+      readPlain(input, readingOf(input, sink), sink, log);
     } else if (input.split.start() == 0) {
       readCompressed(input, sink, log);
     }
   }
 
-  private void readPlain(OpenSplit input, TextDialect dialect, RecordSink sink, BadRecordLog log)
+  private void readPlain(OpenSplit input, Reading reading, RecordSink sink, BadRecordLog log)
       throws IOException {
     Split split = input.split;
+    Dialect dialect = reading.dialect;
     long first = byteOrderMark ? TextWindow.BYTE_ORDER_MARK_BYTES : 0;
     HeaderLine header = HeaderLine.NONE;
-    if (split.start() == 0 || HeaderLine.mayExist(dialect, split.settings())) {
+    if (split.start() == 0
+        || HeaderLine.mayExist(reading.kind, dialect, split.settings(), sink.content())) {
       TextWindow head = new TextWindow(input.bytesFrom(first), first, first);
-      header = HeaderLine.read(head, dialect, input, compression, sink);
+      header = HeaderLine.read(head, reading.kind, dialect, input, sink);
       first = head.position();
     }
     // Starting a byte early tells whether a line begins exactly at the split's start.
@@ -69,11 +123,11 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
             ? CsvReader.findRecordStart(input, dialect, first, split.start())
             : Math.max(first, split.start() - 1);
     TextWindow window = new TextWindow(input.bytesFrom(from), from, split.end());
-    checkEnd(window, input, dialect, sink);
+    checkEnd(window, input, reading.kind, sink);
     if (inLine) {
       window.skipLine(split.end());
     }
-    readRecords(window, dialect, header, input, sink, log);
+    readRecords(window, reading, header, input, sink, log);
   }
 
   private void readCompressed(OpenSplit input, RecordSink sink, BadRecordLog log)
@@ -84,18 +138,13 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (compression == Compression.ZSTD || compression == Compression.LZ4) {
       input.verify(0, input.fileBytes);
     }
-    TextDialect dialect = TextDialect.of(input, this, sink);
+    Reading reading = readingOf(input, sink);
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
-      checkEnd(window, input, dialect, sink);
+      checkEnd(window, input, reading.kind, sink);
       window.skipByteOrderMark();
-      readRecords(
-          window,
-          dialect,
-          HeaderLine.read(window, dialect, input, compression, sink),
-          input,
-          sink,
-          log);
+      HeaderLine header = HeaderLine.read(window, reading.kind, reading.dialect, input, sink);
+      readRecords(window, reading, header, input, sink, log);
     } catch (IOException e) {
       throw input.damaged(compression.toString(), e);
     }
@@ -103,9 +152,9 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
 
   /** A number or JSON with stray bytes is a bad record anyway, and whole lines stay as they are. */
   private static void checkEnd(
-      TextWindow window, OpenSplit input, TextDialect dialect, RecordSink sink) {
-    if ((dialect.isCsv() || dialect.kind() == InputKind.TEXT)
-        && !sink.hasNumericIds()
+      TextWindow window, OpenSplit input, InputKind kind, RecordSink sink) {
+    if ((kind == InputKind.CSV || kind == InputKind.TEXT)
+        && !sink.content().numericIds()
         && !input.rules.isEarlier()) {
       window.checkEnd(input.split.location());
     }
@@ -113,7 +162,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
 
   private void readRecords(
       TextWindow window,
-      TextDialect dialect,
+      Reading reading,
       HeaderLine header,
       OpenSplit input,
       RecordSink sink,
@@ -123,87 +172,41 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     long end = compression == Compression.NONE ? split.end() : Long.MAX_VALUE;
     if (window.position() >= end || window.atEnd()) {
       return;
-    } else if (dialect.kind() == InputKind.JSON) {
+    } else if (reading.kind == InputKind.JSON) {
       window.parseLines(end, JsonLines.parserFor(input, compression, sink, log), log);
       return;
+    }
+    Dialect dialect = reading.dialect;
+    Content content = sink.content();
+    if (header.mayBeRepeated(content)) {
+      window.skipCopiesOf(header.text());
     }
     List<Schema.Field> fields =
         header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT, "")).toList();
     Schema.Format format = dialect.isCsv() ? Schema.Format.CSV : Schema.Format.TEXT;
     Selection selection = sink.select(new Schema(split.location(), format, fields, List.of()));
-    boolean declaresTabs = header.tabSeparated() || dialect.isTsv() || sink.expectsTabs();
-    int guessedWidth =
-        declaresTabs || !fields.isEmpty() ? 0 : widthBetweenTabs(input, dialect, selection, sink);
-    boolean tabs = declaresTabs || guessedWidth > 0;
     if (dialect.isCsv()) {
       new CsvReader(window, dialect, split)
           .read(split.start(), end, selection, input.rules, sink, log);
-    } else if (sink.textLayout() == TextLayout.LINES) {
+    } else if (reading.kind == InputKind.LINES) {
       window.parseLines(end, wholeLines(sink, log), log);
-    } else if (sink.textLayout() == TextLayout.ROWS) {
+    } else if (content.kind() == Content.Kind.ROWS) {
+      boolean tabs = header.tabSeparated() || dialect.separator() == '\t';
       new TextRows(window, dialect, tabs && !input.rules.isFirst(), input, sink, log).read(end);
     } else {
-      Separators separators =
-          input.rules.isFirst()
-              ? firstSeparators(header, selection, sink)
-              : tabs ? separatorsWithTabs(input, selection, sink) : Separators.BLANKS;
+      Splitting splitting =
+          input.rules.isEarlier()
+              ? EarlierDialect.splitting(this, input, header, selection, content)
+              : dialect.splitting();
       LineParser parser =
-          sink.lineParser(separators, dialect.comment(), log)
+          sink.lineParser(splitting, dialect.comment(), log)
               .orElseGet(
                   () ->
                       sink.inFrontOf(
-                          new DelimitedLines(
-                              selection, separators, guessedWidth, dialect, input, sink, log),
-                          separators,
+                          new DelimitedLines(selection, splitting, dialect, input, sink, log),
+                          splitting,
                           dialect.comment()));
       window.parseLines(end, parser, log);
-    }
-  }
-
-  /** The most fields of the first lines, if those show that only tabs split them; otherwise 0. */
-  private int widthBetweenTabs(
-      OpenSplit input, TextDialect dialect, Selection selection, RecordSink sink)
-      throws IOException {
-    if (dialect.kind() != InputKind.TEXT
-        || !sink.skipsColumns()
-        || input.rules.isEarlier()
-        || !input.split.settings().syntax().separator().isEmpty()) {
-      return 0;
-    }
-    List<String> lines = TextDialect.firstLines(input.head(compression), dialect.comment());
-    return TabsOrBlanks.areTabs(input.split.location(), lines, selection, sink.hasNumericIds())
-        ? TabsOrBlanks.width(lines)
-        : 0;
-  }
-
-  /** Release 0.1.0 honoured tabs among words only where there were unread columns. */
-  private Separators firstSeparators(HeaderLine header, Selection selection, RecordSink sink) {
-    boolean unread = selection.mostFields() > selection.columns().size();
-    return (header.tabSeparated() || namedTsv)
-            && (sink.textLayout() == TextLayout.PHRASES || unread)
-        ? Separators.TABS_IF_ENOUGH
-        : Separators.BLANKS;
-  }
-
-  /**
-   * Edges between spaces are often in a file named {@code .tsv}. Numbers have no spaces in them,
-   * but with text ids that must be told from an id with a space whose line lacks its other fields.
-   */
-  private Separators separatorsWithTabs(OpenSplit input, Selection selection, RecordSink sink)
-      throws IOException {
-    boolean spacesToo =
-        sink.textLayout() == TextLayout.WORDS
-            && input.split.settings().syntax().separator().isEmpty()
-            && (sink.hasNumericIds() || (selection.fewestFields() > 1 && !startsWithTabs(input)));
-    return spacesToo ? Separators.TABS_IF_ANY : Separators.TABS;
-  }
-
-  /** Goes by the start of the file, so that all its splits agree. */
-  private boolean startsWithTabs(OpenSplit input) throws IOException {
-    try (InputStream text = compression.decompress(input.peekFrom(0))) {
-      return new String(text.readNBytes(PLAIN_SAMPLE_BYTES), StandardCharsets.ISO_8859_1)
-          .lines()
-          .anyMatch(line -> !line.startsWith("#") && line.strip().contains("\t"));
     }
   }
 
@@ -229,12 +232,12 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       OpenSplit input, BadRecordLog.LimitExceeded bad, long line, RecordSink sink)
       throws IOException {
     Split split = input.split;
-    TextDialect dialect = TextDialect.of(input, this, sink);
+    Reading reading = readingOf(input, sink);
     if (bad.found.equals(Printable.BINARY)) {
       return List.of(
           "Tessera reads text, CSV, JSON lines and Parquet, and this may be none of them");
-    } else if (!dialect.isCsv() && dialect.kind() != InputKind.TEXT) {
-      return dialect.kind() == InputKind.JSON ? sink.adviceFor("\"{}\"") : List.of();
+    } else if (reading.kind != InputKind.CSV && reading.kind != InputKind.TEXT) {
+      return reading.kind == InputKind.JSON ? sink.adviceFor("\"{}\"") : List.of();
     }
     List<String> advice = new ArrayList<>();
     Matcher comment = COMMENT_SIGN.matcher(bad.found);
@@ -243,11 +246,13 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (NULL_MARKER.matcher(bad.found).find()) {
       advice.add("\\N stands for null");
     }
-    if (sink.needsSeveralFields()) {
-      dialect.otherSeparatorIn(bad.found).map(TextFormat::adviceOnSeparator).ifPresent(advice::add);
+    if (sink.content().needsSeveralFields()) {
+      otherSeparatorIn(bad.found, reading.dialect)
+          .map(TextFormat::adviceOnSeparator)
+          .ifPresent(advice::add);
     }
     if (line == 1
-        && sink.takesHeaderOption()
+        && sink.content().takesOptions()
         && split.settings().header() == FileInput.Header.ABSENT) {
       advice.add("if this line names the columns, add --header");
     }
@@ -255,10 +260,22 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     return advice;
   }
 
+  private static Optional<Character> otherSeparatorIn(String shownLine, Dialect dialect) {
+    String line = shownLine.replace("\\x01", String.valueOf(Dialect.HIVE));
+    if (dialect.isCsv() && line.indexOf(dialect.separator()) >= 0) {
+      return Optional.empty();
+    }
+    return (dialect.isCsv() ? "\t\001;|, " : "\001;|,")
+        .chars()
+        .filter(each -> each != dialect.separator() && line.indexOf(each) >= 0)
+        .mapToObj(each -> (char) each)
+        .findFirst();
+  }
+
   private static String adviceOnSeparator(char separator) {
     return separator == ','
         ? "if the file is CSV, add --csv or name it *.csv"
-        : "if that is the separator, add --separator " + TextDialect.spell(separator);
+        : "if that is the separator, add --separator " + TextBinding.spell(separator);
   }
 
   /** Lines are counted only once one has ended the job. */
@@ -281,7 +298,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
 
   @Override
   public double recordsPerByte(OpenSplit input, Optional<RecordSink> sink) throws IOException {
-    boolean rows = sink.filter(each -> each.textLayout() == TextLayout.ROWS).isPresent();
+    boolean rows = sink.filter(each -> each.content().kind() == Content.Kind.ROWS).isPresent();
     if (compression != Compression.NONE) {
       return recordsPerCompressedByte(input, rows);
     }

@@ -2,6 +2,7 @@ package tessera.formats.records;
 
 import java.io.IOException;
 import java.util.List;
+import tessera.core.input.Dialect;
 
 /**
  * Reads lines that hold a key and then any number of values, as exploded rows of two columns. It
@@ -13,10 +14,9 @@ final class TextRows {
   private final TextWindow window;
   private final int comment;
   private final char separator;
-  private final boolean readsNullMarker;
+  private final boolean hasMarkers;
   private final boolean tabSeparated;
   private final boolean unquotes;
-  private final boolean unquotesWords;
   private final boolean allQuoted;
   private final RecordSink sink;
   private final BadRecordLog log;
@@ -34,21 +34,20 @@ final class TextRows {
 
   TextRows(
       TextWindow window,
-      TextDialect dialect,
+      Dialect dialect,
       boolean tabSeparated,
       OpenSplit input,
       RecordSink sink,
       BadRecordLog log) {
     comment = dialect.comment();
-    separator = dialect.separator();
-    readsNullMarker = sink.readsNullMarker();
+    separator = (char) dialect.separator();
+    hasMarkers = sink.content().hasMarkers();
     this.tabSeparated = tabSeparated;
     this.window = window;
     this.log = log;
     this.sink = sink;
-    numericIds = sink.hasNumericIds();
+    numericIds = sink.content().numericIds();
     unquotes = (dialect.padded() || dialect.quotes()) && !input.rules.isEarlier() && !numericIds;
-    unquotesWords = unquotes && !TextDialect.isNamedAsOutput(input.split.location());
     allQuoted = dialect.quotes();
     batch = new RecordBatch(List.of(ValueType.TEXT, ValueType.TEXT), log, sink);
     batch.exploded = true;
@@ -59,13 +58,16 @@ final class TextRows {
     LineParser general = (_, start, limit, _) -> readWholeLines(start, limit);
     LineParser wholeLines =
         separator == ' ' || separator == '\t'
-            ? sink.inFrontOf(general, RecordSink.Separators.BLANKS, comment)
+            ? sink.inFrontOf(general, Dialect.Splitting.BLANKS, comment)
             : general;
     while (window.position() < end && hasText()) {
       batch.borrow(window.buffer);
       if (window.cursor < window.limit) {
         batch.flush();
         window.parseHeldLines(end, wholeLines);
+      } else if (window.mayBeAtRepeatedHeader()) {
+        batch.flush();
+        var _ = window.extend();
       } else if (end < Long.MAX_VALUE || !findsWholeLine()) {
         readLine(window.position());
       }
@@ -146,7 +148,7 @@ final class TextRows {
       mayBeQuoted = unquotes && text[end] == '\t';
       window.cursor = end + 1;
       end -= ended && end > start && text[end - 1] == '\r' ? 1 : 0;
-      if (unquotesWords && !wasQuoted && text[start] == '"') {
+      if (unquotes && !wasQuoted && text[start] == '"') {
         start = FieldRanges.unquote(text, start, end, allQuoted);
         keyIsMissing |= start == end && keyStart == keyEnd;
       }
@@ -206,7 +208,7 @@ final class TextRows {
   }
 
   private void skipByteOrderMark() throws IOException {
-    if (window.buffer[window.cursor] >= 0 || !sink.skipsInnerByteOrderMarks()) {
+    if (window.buffer[window.cursor] >= 0 || !hasMarkers) {
       return;
     }
     if (window.limit <= window.cursor
@@ -220,7 +222,7 @@ final class TextRows {
 
   /** A null in place of all the values is an empty list. */
   private boolean isNull(int start, int end) {
-    return readsNullMarker && FieldRanges.isNullMarker(window.buffer, start, end);
+    return hasMarkers && FieldRanges.isNullMarker(window.buffer, start, end);
   }
 
   /** In Hive's text a field may have blanks. Any other separator splits fields as they do. */
@@ -228,9 +230,7 @@ final class TextRows {
     for (int end = start; end < window.filled; end++) {
       byte next = text[end];
       boolean other =
-          separator == TextDialect.HIVE
-              ? next == TextDialect.HIVE + 1
-              : next == ' ' || next == '\t';
+          separator == Dialect.HIVE ? next == Dialect.HIVE + 1 : next == ' ' || next == '\t';
       if (other || next == separator || next == '\n') {
         return end;
       }

@@ -41,6 +41,12 @@ final class TextWindow {
   /** The file, if its end is {@linkplain #checkEnd checked}. */
   private Optional<String> checkedFile = Optional.empty();
 
+  /**
+   * The header without its line break, if later copies of it are {@linkplain #skipCopiesOf
+   * skipped}.
+   */
+  private byte[] header = {};
+
   /** Where the buffer's first byte lies in the whole text. */
   private long base;
 
@@ -96,8 +102,65 @@ final class TextWindow {
   /** The same for those that are whole in the buffer. There must be one. */
   void parseHeldLines(long end, LineParser parser) {
     int last = end - base < limit ? endOfLine((int) (end - base - 1)) : limit;
-    parser.parse(buffer, cursor, last, base);
-    cursor = last;
+    while (cursor < last) {
+      int stop = header.length == 0 ? last : findHeader(last);
+      if (stop > cursor) {
+        parser.parse(buffer, cursor, stop, base);
+      }
+      cursor = stop < last ? endOfLine(stop) : last;
+    }
+  }
+
+  /** Leaves out lines that repeat the header, as where files were joined. */
+  void skipCopiesOf(byte[] line) {
+    header = line;
+  }
+
+  /** Skips the whole line at the cursor if it is such a copy. */
+  boolean skipRepeatedHeader() {
+    boolean repeated = header.length > 0 && isHeader(cursor);
+    cursor = repeated ? endOfLine(cursor) : cursor;
+    return repeated;
+  }
+
+  /** Whether too little of the line at the cursor is in the buffer to tell. */
+  boolean mayBeAtRepeatedHeader() {
+    return header.length > 0
+        && !exhausted
+        && filled - cursor <= header.length + BYTE_ORDER_MARK_BYTES + 1;
+  }
+
+  /** Among numbers, the header's first letter is seldom found at all. */
+  private int findHeader(int last) {
+    for (int line = cursor; line < last; ) {
+      int letter = ByteSearch.indexOf(buffer, line, last, header[0]);
+      if (letter >= last) {
+        break;
+      }
+      int mark = letter - BYTE_ORDER_MARK_BYTES;
+      int start = mark >= line && isByteOrderMark(buffer, mark) ? mark : letter;
+      if ((start == line || buffer[start - 1] == '\n') && isHeader(start)) {
+        return start;
+      }
+      line = endOfLine(letter);
+    }
+    return last;
+  }
+
+  private boolean isHeader(int line) {
+    int start =
+        buffer[line] < 0 && isByteOrderMark(buffer, line) ? line + BYTE_ORDER_MARK_BYTES : line;
+    int end = start + header.length;
+    return end < limit
+        && (buffer[end] == '\n' || (buffer[end] == '\r' && buffer[end + 1] == '\n'))
+        && Arrays.equals(buffer, start, end, header, 0, header.length);
+  }
+
+  /** The whole line at the cursor, without its line break. */
+  byte[] line() {
+    int end = endOfLine(cursor) - 1;
+    return Arrays.copyOfRange(
+        buffer, cursor, end > cursor && buffer[end - 1] == '\r' ? end - 1 : end);
   }
 
   boolean atEnd() throws IOException {

@@ -14,6 +14,7 @@ import tessera.api.FileInput;
 import tessera.api.Output;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.formats.records.Content;
 import tessera.formats.records.InputKind;
 import tessera.formats.records.OutputLimits;
 import tessera.formats.records.RecordBatch;
@@ -25,6 +26,7 @@ import tessera.formats.records.ValueType;
 
 /** Takes the vectors out of the records of one split, in any {@link VectorColumns}. */
 final class RecordVectors implements RecordSink {
+  private static final Content TEXT = Content.of(Content.Kind.VECTORS, 2);
   private static final Pattern BETWEEN_ELEMENTS = Pattern.compile("[\\s,]+");
 
   /** What the start of a file shows. */
@@ -90,7 +92,6 @@ final class RecordVectors implements RecordSink {
       throws IOException {
     Split split = new PointFile(file, PointFile.Encoding.RECORDS, 0, 0, List.of()).splitIn(input);
     Probe probe = new Probe();
-    probe.takesAllFields = input.columns().isEmpty();
     // The first look tells how many fields a line has, and the second what they hold.
     files.sample(List.of(split), probe);
     if (probe.schema != null && !probe.schema.isTyped() && probe.width > 1) {
@@ -103,6 +104,9 @@ final class RecordVectors implements RecordSink {
     List<String> first = schema.isTyped() ? List.of() : probe.lines.getFirst();
     VectorColumns columns = VectorColumns.choose(schema, input.columns(), first);
     if (!schema.isTyped() && !schema.hasNames()) {
+      if (input.columns().isEmpty()) {
+        RowNumbers.refuse(schema.location(), probe.lines);
+      }
       NumberedHeader.refuse(schema.location(), columns, probe.lines);
     }
     return Optional.of(new Described(schema, new Start(columns, probe.width)));
@@ -117,21 +121,10 @@ final class RecordVectors implements RecordSink {
     @Nullable Schema schema;
     int width = 1;
     List<List<String>> lines = List.of();
-    boolean takesAllFields;
 
     @Override
-    public boolean takesAllFieldsAsVector() {
-      return takesAllFields;
-    }
-
-    @Override
-    public boolean needsSeveralFields() {
-      return true;
-    }
-
-    @Override
-    public boolean hasNumericIds() {
-      return true;
+    public Content content() {
+      return TEXT;
     }
 
     @Override
@@ -160,13 +153,8 @@ final class RecordVectors implements RecordSink {
   }
 
   @Override
-  public boolean needsSeveralFields() {
-    return true;
-  }
-
-  @Override
-  public boolean hasNumericIds() {
-    return true;
+  public Content content() {
+    return TEXT;
   }
 
   @Override

@@ -90,7 +90,7 @@ public final class WatRecords implements RecordFormat {
     } catch (IOException e) {
       throw input.damaged("WAT", e);
     } catch (BadRecordLog.LimitExceeded e) {
-      throw e.at(location + ": response " + e.position, List.of(), sink.takesHeaderOption());
+      throw e.at(location + ": response " + e.position, List.of(), sink.content().takesOptions());
     }
   }
 

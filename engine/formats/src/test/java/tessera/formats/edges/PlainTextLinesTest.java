@@ -84,9 +84,8 @@ class PlainTextLinesTest {
       int oddOneIn = 4 << (attempt % 10);
       Files.writeString(
           file,
-          pick(List.of("source", "a"))
-              + gap
-              + "target\n"
+          // The dialect is bound from so many lines.
+          (pick(List.of("source", "a")) + gap + "target\n").repeat(64)
               + Stream.generate(() -> line(gap, rows, oddOneIn))
                   .limit(attempt % 6 == 0 ? 3000 : 80)
                   .collect(Collectors.joining("\n")),
@@ -161,7 +160,9 @@ class PlainTextLinesTest {
     List<String> found = new ArrayList<>();
     FileInput input =
         FileInput.from(
-            new Arguments(List.of("--input", file.toString(), "--max-bad-records=100000"), "/"));
+            new Arguments(
+                List.of("--input", file.toString(), "--max-bad-records=100000", "--no-header"),
+                "/"));
     for (Split split : records.split(input, splitBytes)) {
       List<String> targets = new ArrayList<>();
       EdgeRecords sink =

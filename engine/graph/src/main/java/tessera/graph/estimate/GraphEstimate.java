@@ -49,7 +49,13 @@ public final class GraphEstimate {
       return new Size(saved.get().vertices(), saved.get().edges(), true, saved.get().hasNames());
     }
     EdgeReader reader = Storage.links(files, input.edgeOptions());
-    return sample(reader, reader.split(input.files(), SPLIT_BYTES), input.ids())
+    List<Split> splits =
+        reader.bind(
+            input.files(),
+            reader.split(input.files(), SPLIT_BYTES),
+            input.weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS,
+            input.ids() == GraphInput.Ids.TEXT);
+    return sample(reader, splits, input.ids())
         .orElseThrow(() -> new BadInputException(input.location() + ": holds no links"));
   }
 

@@ -2,6 +2,7 @@ package tessera.graph.input;
 
 import java.util.Arrays;
 import tessera.api.ByteSlice;
+import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.urls.NormalUrls;
@@ -13,9 +14,13 @@ import tessera.graph.GraphInput;
  */
 public record ListedIds(GraphInput graph, FileStore store) {
 
-  /** A split of a list, with the syntax of the edges. */
+  /** A split of a list, with the syntax of the edges, and what is said of their header. */
   public Split withSyntax(Split split) {
-    return store.rules().isFirst() ? split : split.withCsvOptionsOf(graph.files());
+    FileInput links = graph.files();
+    return store.rules().isFirst()
+        ? split
+        : split.withCsvOptionsOf(
+            store.rules().isEarlier() ? links.withHeader(FileInput.Header.ABSENT) : links);
   }
 
   /** The name that the graph has for a vertex which a user spells so, such as a host. */

@@ -108,6 +108,11 @@ final class KeptFiles extends PartFiles {
   }
 
   @Override
+  public String bindingOf(String files, Question<String, String> binder) throws IOException {
+    return others.bindingOf(files, binder);
+  }
+
+  @Override
   public Mounts mounts() throws IOException {
     return others.mounts();
   }

@@ -12,6 +12,7 @@ import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
 import tessera.core.spi.FileStore;
 import tessera.core.step.Steps;
+import tessera.formats.edges.EdgeFiles;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.RecordFiles;
@@ -29,6 +30,7 @@ import tessera.graph.saved.SavedGraph;
  *
  * @param manifest that of the saved graph. It is read once, so that names and rows cannot come from
  *     two graphs if the input is replaced during a load
+ * @param graph says what the lines of text hold, so that their dialects are bound here
  */
 public record GraphFiles(
     FileInput edges,
@@ -38,7 +40,8 @@ public record GraphFiles(
     FileStore store,
     SavedGraph.Once manifest,
     Optional<OptionCheck> check,
-    Optional<FileInput> redirects)
+    Optional<FileInput> redirects,
+    Optional<GraphInput> graph)
     implements Scan.Source {
   private static final int SAVED = 0;
   private static final int EDGES = 1;
@@ -60,6 +63,7 @@ public record GraphFiles(
         store,
         new SavedGraph.Once(edges, store),
         Optional.empty(),
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -72,7 +76,8 @@ public record GraphFiles(
         store,
         new SavedGraph.Once(input.files(), store),
         Optional.empty(),
-        input.redirectFiles());
+        input.redirectFiles(),
+        Optional.of(input));
   }
 
   /** The saved graph that {@link #edges} names, if it does. */
@@ -90,7 +95,8 @@ public record GraphFiles(
         store,
         manifest,
         check,
-        Optional.empty());
+        Optional.empty(),
+        graph);
   }
 
   /** Other edges and vertices, with the same changes. */
@@ -103,7 +109,8 @@ public record GraphFiles(
         store,
         new SavedGraph.Once(otherEdges, store),
         check,
-        redirects);
+        redirects,
+        graph);
   }
 
   /**
@@ -116,7 +123,8 @@ public record GraphFiles(
       Consumer<String> notes,
       Steps steps) {
     Optional<OptionCheck> first = Optional.of(new OptionCheck(input, formOf, store, notes, steps));
-    return new GraphFiles(edges, vertices, changes, reader, store, manifest, first, redirects);
+    return new GraphFiles(
+        edges, vertices, changes, reader, store, manifest, first, redirects, graph);
   }
 
   /** Whether an input of the scan is read by {@link SavedGraph#read}. */
@@ -156,12 +164,18 @@ public record GraphFiles(
     Optional<SavedGraph> saved = saved();
     List<List<Split>> inputs = new ArrayList<>();
     inputs.add(saved.isPresent() ? saved.get().splits(store) : List.of());
-    inputs.add(saved.isPresent() ? List.of() : split(reader, edges, splitBytes));
     inputs.add(
-        vertices.isPresent() ? split(reader.ofLists(), vertices.get(), splitBytes) : List.of());
+        saved.isPresent() ? List.of() : bind(EDGES, edges, split(reader, edges, splitBytes)));
+    inputs.add(
+        vertices.isPresent()
+            ? bind(VERTICES, vertices.get(), split(reader.ofLists(), vertices.get(), splitBytes))
+            : List.of());
     inputs.add(
         redirects.isPresent()
-            ? splitUnlessEmpty(reader.ofLists(), redirects.get(), splitBytes)
+            ? bind(
+                REDIRECTS,
+                redirects.get(),
+                splitUnlessEmpty(reader.ofLists(), redirects.get(), splitBytes))
             : List.of());
     inputs.add(
         changes.removed().isPresent()
@@ -169,11 +183,11 @@ public record GraphFiles(
             : List.of());
     List<ChangeBatches> batchesOfPaths = new ArrayList<>();
     for (String path : changes.paths()) {
+      FileInput files = edges.withLocations(List.of(path));
       List<Split> changed =
           changes.since().isPresent()
-              ? reader.splitAdded(
-                  edges.withLocations(List.of(path)), changes.since().get(), splitBytes)
-              : splitUnlessEmpty(reader, edges.withLocations(List.of(path)), splitBytes);
+              ? reader.splitAdded(files, changes.since().get(), splitBytes)
+              : bind(EDGES, files, splitUnlessEmpty(reader, files, splitBytes));
       batchesOfPaths.add(
           store.rules().isEarlier()
               ? ChangeBatches.whole(changed)
@@ -184,6 +198,21 @@ public record GraphFiles(
       check.get().once(saved, inputs.get(EDGES), batchesOfPaths, inputs.get(VERTICES));
     }
     return inputs;
+  }
+
+  private List<Split> bind(int input, FileInput files, List<Split> splits) throws IOException {
+    if (graph.isEmpty()) {
+      return splits;
+    }
+    boolean textIds =
+        graph.get().ids() == GraphInput.Ids.TEXT
+            || saved().filter(each -> each.manifest().hasNames()).isPresent();
+    if (input == REDIRECTS) {
+      return new EdgeFiles(new RecordFiles(store), graph.get().edgeOptions().ofRedirects())
+          .bind(files, splits, Columns.LINKS, textIds);
+    }
+    Columns ofEdges = graph.get().weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
+    return reader.bind(files, splits, columnsOf(input, ofEdges), textIds);
   }
 
   @Override

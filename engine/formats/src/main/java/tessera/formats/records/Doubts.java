@@ -1,0 +1,305 @@
+package tessera.formats.records;
+
+import static tessera.formats.records.FirstLines.at;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tessera.api.BadInputException;
+import tessera.api.FileInput;
+import tessera.core.input.Dialect;
+import tessera.formats.records.Content.Kind;
+import tessera.formats.records.RecordSink.Naming;
+
+/**
+ * Refuses a file whose first lines have a second reading, and names the option that settles it.
+ * These checks choose nothing: a file that passes is read as its options and its dialect say.
+ *
+ * @param isFirst false for a later file of an input, whose first line is just one record of many
+ */
+record Doubts(
+    FirstLines head, Dialect dialect, FileInput settings, RecordSink sink, boolean isFirst) {
+  /** A shorter tree, with weights as large as its ids, is too common to be doubted. */
+  private static final int FEWEST_KEYS_AMONG_WEIGHTS = 20;
+
+  private static final Pattern PLAIN_WORDS =
+      Pattern.compile("[\\p{L}_:$@][\\p{L}\\p{M}\\p{N}_ ()-]*+");
+  private static final Pattern WHOLE = Pattern.compile("[-+]?[0-9]+(\\.0+)?");
+  private static final Pattern OTHER_COMMENT = Pattern.compile("(%|//|;|--)(\\1|\\s)");
+  private static final Pattern OPEN_BRACKET = Pattern.compile("(?s).*(\\([^)]*|\\[[^\\]]*)");
+
+  /** With text ids, such a line would pass for a record. */
+  static void refuseOtherComments(String location, String text) {
+    if (OTHER_COMMENT.matcher(text).lookingAt()) {
+      throw new BadInputException(
+          "%s: its first line looks like a comment; add --comment '%c' if it is one, or --comment '#' if it is a record"
+              .formatted(location, text.charAt(0)));
+    }
+  }
+
+  /** Whether the ids of a line are words such as {@code url}, beside no number or URL. */
+  static boolean arePlainWords(List<String> fields, Content content) {
+    return idsOf(fields, content).stream().allMatch(PLAIN_WORDS.asMatchPredicate())
+        && fields.stream().noneMatch(each -> isDigits(each) || FirstLines.isUrl(each));
+  }
+
+  static boolean areUrls(List<String> fields, Content content) {
+    return idsOf(fields, content).stream().anyMatch(FirstLines::isUrl);
+  }
+
+  private static List<String> idsOf(List<String> fields, Content content) {
+    return at(fields, content.idPositions());
+  }
+
+  private static boolean isDigits(String field) {
+    return FirstLines.isNumber(field) && !Character.isLetter(field.charAt(0));
+  }
+
+  /**
+   * For a file that is not said to have a header.
+   *
+   * @param detected whether its first line is nonetheless read as one
+   */
+  void check(boolean detected) {
+    Content content = sink.content();
+    List<List<String>> records = records().limit(FirstLines.SAMPLED).toList();
+    // Rows in CSV are refused anyway.
+    if (records.isEmpty() || (content.kind() == Kind.ROWS && dialect.isCsv())) {
+      return;
+    }
+    if (!content.numericIds() && mayBeHeader(records, detected)) {
+      throw refusal(
+          "its first line may be a header or a record; " + howToStateHeader(records.getFirst()));
+    } else if (detected) {
+      return;
+    }
+    boolean stated = !settings.syntax().separator().isEmpty();
+    if (content.kind() == Kind.ROWS) {
+      if (!stated && dialect.separator() != Dialect.HIVE && settings.syntax().lists().isEmpty()) {
+        refuseUnsplitRows();
+      }
+    } else if (content.areLinks() && !content.choosesColumns()) {
+      refuseKeys(records);
+    }
+    if (!stated && !content.numericIds() && content.needsSeveralFields()) {
+      refuseTuples(records);
+    }
+  }
+
+  private Stream<List<String>> records() {
+    int separator = sink.content().kind() == Kind.ROWS ? ' ' : dialect.separator();
+    return head.all().map(line -> FirstLines.fieldsOf(line, separator));
+  }
+
+  private boolean mayBeHeader(List<List<String>> records, boolean detected) {
+    Content content = sink.content();
+    List<String> first = records.getFirst();
+    List<List<String>> later = records.subList(1, records.size());
+    Predicate<List<String>> plain = fields -> arePlainWords(fields, content);
+    Naming naming = sink.naming(first);
+    FileInput.Header header = settings.header();
+    if (header == FileInput.Header.NONE || header == FileInput.Header.NAMED) {
+      return naming == Naming.DOUBTFUL && content.kind() == Kind.REDIRECTS;
+    } else if (detected) {
+      // One word above others may be the first of them.
+      boolean announced = header != FileInput.Header.ABSENT && naming == Naming.KNOWN;
+      return content.isList()
+          && first.size() == 1
+          && !announced
+          && (later.isEmpty() || later.stream().anyMatch(plain));
+    } else if (content.kind() == Kind.RECORDS) {
+      // A job's own parser sees the line, and no option may reach the file.
+      return false;
+    } else if (naming != Naming.UNKNOWN) {
+      return true;
+    } else if (!content.areLinks() && content.kind() != Kind.VERTICES && !content.hasProse()) {
+      return false;
+    } else if (isNamesAboveUrls(first, later)) {
+      return true;
+    } else if (!plain.test(first)) {
+      return false;
+    } else if (content.hasProse()) {
+      return !later.isEmpty() && later.stream().noneMatch(plain) && allPlain(first);
+    }
+    boolean delimited = isFirst && dialect.separator() != ' ' && content.kind() != Kind.ROWS;
+    if (delimited && isDeclared()) {
+      return true;
+    }
+    // Words between blanks are the usual list, so there it takes a line that stands apart.
+    List<String> names = idsOf(first, content);
+    return content.areLinks()
+        && later.stream().flatMap(List::stream).noneMatch(names::contains)
+        && ((delimited && dialect.separator() == '\t')
+            || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord)));
+  }
+
+  private boolean startsWithWord(List<String> fields) {
+    return PLAIN_WORDS.matcher(idsOf(fields, sink.content()).getFirst()).matches();
+  }
+
+  /** Whether it is CSV or TSV by an option, its name or its signs, which writers give a header. */
+  private boolean isDeclared() {
+    return dialect.splitting() != Dialect.Splitting.TABS_IF_ANY
+        && dialect.separator() != Dialect.HIVE;
+  }
+
+  private static boolean allPlain(List<String> fields) {
+    return fields.stream().allMatch(PLAIN_WORDS.asMatchPredicate());
+  }
+
+  /** As {@code page.url,link.url} is, or the {@code 0,1} that pandas writes. */
+  private boolean isNamesAboveUrls(List<String> first, List<List<String>> later) {
+    Content content = sink.content();
+    return !later.isEmpty()
+        && later.stream().allMatch(fields -> areUrls(fields, content))
+        && idsOf(first, content).stream().allMatch(name -> name.matches("[^:/]+"))
+        && (first.stream().noneMatch(each -> isDigits(each) || FirstLines.isUrl(each))
+            || IntStream.range(0, first.size()).allMatch(at -> first.get(at).equals(at + "")));
+  }
+
+  private String howToStateHeader(List<String> first) {
+    String names = Printable.of(String.join(",", first.subList(0, Math.min(2, first.size()))));
+    boolean announced = settings.header() != FileInput.Header.ABSENT;
+    return switch (sink.content().kind()) {
+      case REDIRECTS ->
+          "add --redirects-columns OLD,NEW with the names of two columns, such as %s, or --redirects-columns 0,1 if it is a redirect"
+              .formatted(names);
+      case VERTICES ->
+          "add --vertices-column %s if it is a header, or else %s"
+              .formatted(
+                  Printable.of(first.getFirst()),
+                  announced ? "put the header id above it" : "--no-header");
+      case IDS, VALUES -> "remove it if it is a header, or else add --no-header";
+      default -> "add --header or --no-header";
+    };
+  }
+
+  /**
+   * Three whole numbers may be a key or row number, a source and a target. They are not if the
+   * first repeats with another second, which no key can and nearly every list of links does.
+   */
+  private void refuseKeys(List<List<String>> first) {
+    if (settings.syntax().lists().isPresent()
+        || (sink.content().kind() == Kind.WEIGHTED_LINKS && !endInLinks(first))) {
+      return;
+    }
+    List<String> keys = new ArrayList<>();
+    Map<String, String> seconds = new HashMap<>();
+    boolean repeats = false;
+    for (Iterator<List<String>> lines = records().iterator(); lines.hasNext(); ) {
+      List<String> line = lines.next();
+      if (line.size() < 2 || line.size() > 3 || line.contains("") || !isWhole(line.get(1))) {
+        if (sink.content().numericIds() || line.size() != 3 || line.contains("")) {
+          continue;
+        }
+        return;
+      } else if (line.size() == 2
+          || !isWhole(line.get(2))
+          || line.get(1).contains(".") != line.get(2).contains(".")) {
+        return;
+      }
+      String earlier = seconds.put(line.get(0), line.get(1));
+      boolean differs = earlier != null && !earlier.equals(line.get(1));
+      if (differs && keys.getLast().equals(line.get(0))) {
+        return;
+      }
+      repeats |= differs;
+      keys.add(line.get(0));
+    }
+    if (!keys.isEmpty() && !(repeats && isShuffled(keys))) {
+      throw refusal(
+          sink.content().kind() == Kind.REDIRECTS
+              ? "any of its three columns may hold ids; add --redirects-columns 0,1 or 1,2"
+              : "its first column may be a key that counts the rows; add --columns 1,2 if the other two are source and target, or --columns 0,1,2 if they are target and weight");
+    }
+  }
+
+  /**
+   * A job that uses weights has asked for the third column. It is doubted only if every link would
+   * be a loop, or if the last two columns are as a list of links is, and of one range.
+   */
+  private static boolean endInLinks(List<List<String>> lines) {
+    if (lines.size() < 2
+        || !lines.stream()
+            .allMatch(line -> line.size() == 3 && line.stream().allMatch(Doubts::isWhole))) {
+      return false;
+    }
+    IntToDoubleFunction greatest =
+        column ->
+            lines.stream()
+                .mapToDouble(line -> Double.parseDouble(line.get(column)))
+                .max()
+                .orElse(0);
+    return lines.stream().allMatch(line -> line.get(0).equals(line.get(1)))
+        || (lines.size() >= FEWEST_KEYS_AMONG_WEIGHTS
+            && greatest.applyAsDouble(2) >= greatest.applyAsDouble(1)
+            && IntStream.range(1, lines.size())
+                .anyMatch(
+                    at ->
+                        lines.get(at).get(1).equals(lines.get(at - 1).get(1))
+                            && !lines.get(at).get(2).equals(lines.get(at - 1).get(2))));
+  }
+
+  private static boolean isWhole(String field) {
+    return WHOLE.matcher(field).matches();
+  }
+
+  /** Row numbers do repeat where frames were joined, but never fall twice in a row. */
+  private static boolean isShuffled(List<String> keys) {
+    int falls = 0;
+    for (int at = 1; at < keys.size() && falls < 2; at++) {
+      String last = keys.get(at - 1);
+      String next = keys.get(at);
+      int order =
+          last.length() == next.length() ? last.compareTo(next) : last.length() - next.length();
+      falls = order > 0 ? falls + 1 : 0;
+    }
+    return falls == 2;
+  }
+
+  /** As Spark's {@code saveAsTextFile} writes pairs. */
+  private void refuseTuples(List<List<String>> records) {
+    if (records.stream()
+        .allMatch(
+            fields ->
+                fields.size() > 1
+                    && OPEN_BRACKET.matcher(fields.getFirst()).matches()
+                    && fields.getLast().matches("(?s).*[)\\]]"))) {
+      throw refusal(
+          "its lines are tuples in brackets; write the fields alone, with tabs between them, or add --separator %s if the brackets are part of the ids"
+              .formatted(TextBinding.spell(dialect.separator())));
+    }
+  }
+
+  /** A whole line or list would pass for one page. */
+  private void refuseUnsplitRows() {
+    List<List<String>> rows = records().limit(FirstLines.SAMPLED).toList();
+    List<String> innerTargets =
+        rows.stream()
+            .filter(row -> row.size() > 2)
+            .flatMap(row -> row.subList(1, row.size() - 1).stream())
+            .toList();
+    for (String sign : List.of(",", ";", "|")) {
+      Predicate<String> isList =
+          Pattern.compile("^(?!.*://).*[%1$s]|://.*[%1$s]\\w+://".formatted(sign)).asPredicate();
+      if (innerTargets.isEmpty()
+          ? rows.stream().map(List::getLast).anyMatch(isList)
+          : innerTargets.stream().allMatch(target -> target.endsWith(sign))) {
+        throw refusal(
+            "its targets may have %s between them; add --separator %1$s, or --separator space if that is part of their ids"
+                .formatted(TextBinding.spell(sign.charAt(0))));
+      }
+    }
+  }
+
+  private BadInputException refusal(String reason) {
+    return new BadInputException(head.location() + ": " + reason);
+  }
+}
