@@ -43,6 +43,9 @@ A copy of the code computed both at every decision, in 3,680 seeds of eight rang
 
 No seed reached the two stricter rules for new files, which are the first two leads below. So each has a directed test.
 
+One seed of those broke `SavedMeansDurable`, for a reason that both rules shared. Two holders had lost their disks, and the third was still waiting for a dial that the controller's last process had taken.
+The serving job went back to its store, which lost nothing acknowledged. `Readiness` now waits for such a holder there too, as it did when no holder was in reach. That has no directed test.
+
 ## The leads
 
 All four were real. Each test fails on the code before.
@@ -56,7 +59,15 @@ All four were real. Each test fails on the code before.
 
 ## Cost
 
-COST
+One decision on an acknowledgement, with 1,000 workers, on one core of a busy machine, in three runs of 300:
+
+| Files in the checkpoint | Before | First version | Now |
+|--:|--:|--:|--:|
+| 0 | 0.12 to 0.14 ms | 0.20 to 0.24 ms | 0.24 to 0.26 ms |
+| 1,000 | 0.24 to 0.30 ms | 0.82 to 0.87 ms | 0.36 to 0.58 ms |
+| 10,000 | 1.0 ms | 4.8 to 5.0 ms | 1.9 to 2.4 ms |
+
+The first version looked up for every file whether it was new, and built its copies with streams. A drain asks for one snapshot at each tick, however many workers leave.
 
 ## What it does not end
 

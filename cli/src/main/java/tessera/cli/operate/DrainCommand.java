@@ -12,7 +12,8 @@ import tessera.client.ProtocolClient;
     name = "drain",
     description = {
       "Moves a worker's partitions and saved data away, and returns once nothing needs it.",
-      "It gets no more work until it is started again."
+      "It gets no more work until it is started again.",
+      "A worker that has been silent for 10 s is taken for gone, and no longer counts among the copies."
     },
     footer = {"%nExample:", "  tessera drain worker-3 --cluster prod"})
 public final class DrainCommand extends ClusterAction {

@@ -115,13 +115,12 @@ final class Drains {
             });
   }
 
-  /** Returns who still needs the worker. If nobody does, it has been released. */
-  private Optional<String> tryRelease(Member worker) {
-    Optional<String> user = jobOn(worker).or(() -> store.whoNeeds(worker));
-    if (user.isEmpty() && requested.contains(worker)) {
+  /** Returns whether a drained worker has been released, now or earlier. */
+  private boolean tryRelease(Member worker) {
+    if (!health.isReleased(worker)) {
       releaseUnneeded(List.of(worker));
     }
-    return user;
+    return health.isReleased(worker);
   }
 
   /** The write is ordered before any that confirms a reply to the client. */
@@ -141,7 +140,7 @@ final class Drains {
       drainLost(name, client);
     } else if (worker.isEmpty()) {
       client.accept(Reply.badInput("no worker named " + name + " is answering; status lists them"));
-    } else if (tryRelease(worker.get()).isPresent()) {
+    } else if (!tryRelease(worker.get())) {
       client.accept(new Reply.Busy());
     } else {
       unconfirmed.add(new Unconfirmed(worker.get(), newStamp.getAsLong(), client));
@@ -165,11 +164,12 @@ final class Drains {
     if (!health.isDrained(worker)) {
       return Optional.empty();
     }
-    Optional<String> user = tryRelease(worker);
-    if (user.isPresent()) {
-      return Optional.of("is being drained, but " + user.get() + " still needs it");
+    if (tryRelease(worker)) {
+      return Optional.of("is drained");
     }
-    return Optional.of("is drained");
+    return jobOn(worker)
+        .or(() -> store.whoNeeds(worker))
+        .map(user -> "is being drained, but " + user + " still needs it");
   }
 
   private Optional<String> jobOn(Member worker) {

@@ -24,6 +24,7 @@ import tessera.simulation.PublishedTablesTest;
 import tessera.simulation.Simulation;
 import tessera.simulation.SimulationTest;
 import tessera.simulation.SlowMachinesTest;
+import tessera.simulation.ThreeDisksTest;
 
 /** A check that cannot fail proves nothing: each invariant must catch a bug that breaks it. */
 // Simulated time cannot end a loop that never waits.
@@ -186,14 +187,14 @@ class PlantedBugsTest {
               "LostCopiesAreMadeAgain"),
           new PlantedBug(
               "a drain that overlooks failed jobs",
-              "core/coordinator/Drains",
-              "store.whoNeeds(worker)",
-              "store.whoNeeds(worker).filter(user -> jobs.named(user).filter(JobRun::hasStopped).isEmpty())",
+              "core/store/Store",
+              "whoNeeds(worker).isPresent()",
+              "datasets.values().stream().anyMatch(each -> each.needs(worker) && (each.hasWriters() || !each.isRecomputable()))",
               "DrainedMeansUnneeded"),
           new PlantedBug(
               "re-replication that makes only two copies",
               "core/store/Repair",
-              "possibleCopies, targets -> safety.mayMoveTo(census.of(file), targets)",
+              "possibleCopies + safety.standInsNeeded(), targets -> safety.mayMoveTo(census.of(file), targets)",
               "Math.min(2, possibleCopies), targets -> targets.size() >= Math.min(2, possibleCopies)",
               "SavedMeansDurable"),
           new PlantedBug(
@@ -244,7 +245,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "two copies of a published table for as long as a worker is being drained",
               "core/store/Repair",
-              "Math.min(ReplicaSet.COPIES, candidates.size())",
+              "safety.wanted()",
               "Math.min(store.failureDetector.workers().stream().anyMatch(health::isDrained) ? 2 : 3, candidates.size())",
               "PublishedMeansDurable",
               Simulation.FIRST_PUBLISHING_SEED),
@@ -357,8 +358,8 @@ scheduler.schedule(LENGTH, () -> {
         new PlantedBug(
             "no copies on a worker that replaces a lost one",
             "core/store/Repair",
-            "census.isLost(file) || lacksCopies(file) || census.awaitsHandOver(file) || isCrowded(file)",
-            "census.isLost(file) || isOnDrainedWorker(file) || census.sound(file) < file.holders().size()",
+            "|| lacksCopies(file) || safety.awaitsHandOver(census.of(file)) || isCrowded(file)",
+            "|| isOnDrainedWorker(file) || census.of(file).sound() < file.holders().size()",
             "in time"),
         CopiesTest.class,
         "tableThatGotItsThirdCopyLaterIsNotDrainedDownToOneByAnyLeader",
@@ -395,6 +396,21 @@ scheduler.schedule(LENGTH, () -> {
     PlantedBug bug =
         new PlantedBug("an absence that counts at once", source, right, wrong, "Expecting");
     assertCaught(bug, CopiesTest.class, test, classes);
+  }
+
+  /** The invariant must see it when the update is acknowledged, before any disk is lost. */
+  @Test
+  void silenceThatLowersTheCopiesIsCaught(@TempDir Path classes) throws Exception {
+    assertCaught(
+        new PlantedBug(
+            "an update that is acknowledged on two disks while a third worker is cut off",
+            "core/store/Membership",
+            "lost.size() > Math.min(ReplicaSet.COPIES, size - present.size())",
+            "lost.size() > 0",
+            "AcknowledgedSurvivesTwoDisks"),
+        ThreeDisksTest.class,
+        "updateThatIsAcknowledgedWhileAWorkerIsCutOffSurvivesBothOtherDisks",
+        classes);
   }
 
   /** The same bug as in {@link #BUGS}, which a directed test must catch too. */
