@@ -245,6 +245,12 @@ final class FilesByScheme implements FileStore {
   }
 
   @Override
+  public void link(String existing, String location) throws IOException {
+    String target = unmounted(location);
+    storeOf(target).link(unmounted(existing), target);
+  }
+
+  @Override
   public void delete(String location) throws IOException {
     String target = unmounted(location);
     storeOf(target).delete(target);

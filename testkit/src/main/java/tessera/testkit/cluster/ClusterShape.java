@@ -32,6 +32,10 @@ public record ClusterShape(
         random.oneIn(4) ? ShuffleSettings.DEFAULT : cramped(random));
   }
 
+  public ClusterShape withWorkers(int count) {
+    return new ClusterShape(controllers, count, mostThreads, racks, sessionNanos, shuffleSettings);
+  }
+
   /** The same, but that no worker is slower than another for want of threads. */
   public ClusterShape withEqualWorkers() {
     return new ClusterShape(controllers, workers, 1, racks, sessionNanos, shuffleSettings);

@@ -7,6 +7,7 @@ import java.util.List;
 import tessera.protocol.Failure;
 import tessera.protocol.JobState;
 import tessera.simulation.fault.Damage;
+import tessera.simulation.invariant.ControllersOnlyStandIn;
 import tessera.simulation.invariant.EpochsStartFromOneRecord;
 import tessera.simulation.invariant.JobsFinish;
 import tessera.simulation.invariant.LostCopiesAreMadeAgain;
@@ -27,6 +28,7 @@ final class FailureChecker {
   private final Damage damage;
   private final SavedMeansDurable saved;
   private final JobsFinish jobsFinish;
+  private final ControllersOnlyStandIn standIns;
   private final List<Workload> leftFailed = new ArrayList<>();
   private Runnable whenServiceLeftFailed = () -> {};
   private boolean faultsOver;
@@ -38,6 +40,7 @@ final class FailureChecker {
     world = cluster.world();
     saved = new SavedMeansDurable(cluster, damage);
     jobsFinish = new JobsFinish(world);
+    standIns = new ControllersOnlyStandIn(cluster);
     var epochs = new EpochsStartFromOneRecord(cluster);
     for (Workload workload : workloads) {
       Submission job = workload.submission();
@@ -97,6 +100,7 @@ final class FailureChecker {
   /** Once the faults have ended: lets time pass until every job has. */
   void awaitEnd() {
     faultsOver = true;
+    standIns.await(usableWorkers(), () -> workloads.stream().anyMatch(this::isBeyondRepair));
     for (Workload workload : leftFailed) {
       Submission job = workload.submission();
       if (workload.serves()) {

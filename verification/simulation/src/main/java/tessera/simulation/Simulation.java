@@ -98,8 +98,13 @@ public final class Simulation {
   /** In the billion seeds from this one, clusters are lost whole: see {@link LostClusterRun}. */
   public static final long FIRST_LOST_CLUSTER_SEED = 75_000_000_000L;
 
+  /** In the billion seeds from this one, busy serving jobs meet {@link Fault#absentWorkers}. */
+  public static final long FIRST_ABSENT_WORKER_SEED = 76_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
+          FIRST_ABSENT_WORKER_SEED,
+          Fault.absentWorkers(),
           FIRST_RETURNING_FILES_SEED,
           Fault.returningFiles(),
           FIRST_LOST_COPIES_SEED,
@@ -184,6 +189,9 @@ public final class Simulation {
     harmless = steady || kind == PAUSES_KIND;
     ClusterShape shape =
         steady ? ClusterShape.random(random).withEqualWorkers() : ClusterShape.random(random);
+    if (firstSeedOfRange == FIRST_ABSENT_WORKER_SEED) {
+      shape = shape.withWorkers(random.oneIn(2) ? 3 : random.between(4, 5));
+    }
     world.log(shape + " " + world.latencies());
     cluster = new Cluster(world, shape);
   }
@@ -333,6 +341,9 @@ public final class Simulation {
         operators.put(workload, new BackupOperator(cluster, workload));
       }
       return workload;
+    }
+    if (firstSeedOfRange == FIRST_ABSENT_WORKER_SEED) {
+      return CountersWorkload.busy(cluster, name);
     }
     if (firstSeedOfRange == FIRST_EXPIRING_ID_SEED) {
       return CountersWorkload.withExpiringIds(cluster, name);

@@ -6,6 +6,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.ServedTable;
@@ -30,15 +31,21 @@ import tessera.testkit.world.World;
 
 /** A cluster that serves counters. Each update adds one to keys that no other update has. */
 final class CountersCluster implements AutoCloseable {
-  private static final int KEYS_PER_UPDATE = 20;
+
   private static final long PATIENCE = 200 * SECOND;
 
   final World world;
   final Cluster cluster;
-  private final SimulatedClient client;
+  private SimulatedClient client;
+  private final int keysPerUpdate;
   private int updates;
 
   CountersCluster(long seed, int controllers, int workers) {
+    this(seed, controllers, workers, 20);
+  }
+
+  CountersCluster(long seed, int controllers, int workers, int keysPerUpdate) {
+    this.keysPerUpdate = keysPerUpdate;
     world = new World(new SeededRandom(seed), Latencies.USUAL);
     cluster =
         new Cluster(
@@ -67,13 +74,29 @@ final class CountersCluster implements AutoCloseable {
 
   /** Returns whether it has been acknowledged by now. */
   BooleanSupplier beginUpdate() {
-    int first = KEYS_PER_UPDATE * updates++;
+    return beginUpdate(key -> key);
+  }
+
+  /** Adds to the keys of the first update again, which leaves dead segments in earlier files. */
+  void overwrite(int times) {
+    IntStream.range(0, times).forEach(_ -> await(beginUpdate(key -> key % keysPerUpdate)));
+  }
+
+  /** From now on the client waits for an answer, and does not soon ask again. */
+  void bePatient() {
+    client = new SimulatedClient(cluster, "patient client", PATIENCE);
+  }
+
+  private BooleanSupplier beginUpdate(IntUnaryOperator keyOf) {
+    int first = keysPerUpdate * updates++;
     List<Reply> replies = new ArrayList<>();
     client.ask(
         call(
-            IntStream.range(first, first + KEYS_PER_UPDATE)
+            IntStream.range(first, first + keysPerUpdate)
                 .mapToObj(
-                    key -> new TableRequest.Update(key, 1, new TableRequest.NamedId("id" + key)))),
+                    key ->
+                        new TableRequest.Update(
+                            keyOf.applyAsInt(key), 1, new TableRequest.NamedId("id" + key)))),
         replies::add);
     return () -> replies.stream().anyMatch(Reply.Served.class::isInstance);
   }
@@ -87,12 +110,15 @@ final class CountersCluster implements AutoCloseable {
   }
 
   void requireFirstUpdates(int count) {
-    assertThat(read(0, count)).containsOnly(new TableReply.Value(1));
+    int step = Math.max(1, 20_000 / keysPerUpdate);
+    for (int from = 0; from < count; from += step) {
+      assertThat(read(from, Math.min(count, from + step))).containsOnly(new TableReply.Value(1));
+    }
   }
 
   /** The keys of some updates. */
   List<TableReply> read(int fromUpdate, int toUpdate) {
-    IntStream keys = IntStream.range(fromUpdate * KEYS_PER_UPDATE, toUpdate * KEYS_PER_UPDATE);
+    IntStream keys = IntStream.range(fromUpdate * keysPerUpdate, toUpdate * keysPerUpdate);
     Reply reply = ask(call(keys.mapToObj(TableRequest.Get::new)));
     assertThat(reply).isInstanceOf(Reply.Served.class);
     return ((Reply.Served) reply).replies().stream().map(TableReply.CODEC::decode).toList();
@@ -102,12 +128,16 @@ final class CountersCluster implements AutoCloseable {
     return ((Reply.Described) ask(new Request.Describe())).status().jobs().getFirst().detail();
   }
 
-  /** Those of the recorded checkpoint. */
-  List<Manifest.SavedFile> files() {
+  Manifest manifest() {
     return cluster.ensemble().metadata().entrySet().stream()
         .filter(entry -> entry.getKey().startsWith("checkpoint-"))
-        .flatMap(entry -> Wire.decode(Manifest.class, entry.getValue()).files().stream())
-        .toList();
+        .map(entry -> Wire.decode(Manifest.class, entry.getValue()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  List<Manifest.SavedFile> files() {
+    return manifest().files();
   }
 
   static List<String> filesOn(Machine machine) {

@@ -130,6 +130,16 @@ public class SimulationTest {
   }
 
   @Test
+  void nothingAcknowledgedIsLostWhileControllersAndSpareCopiesStandIn() {
+    long first = Simulation.FIRST_ABSENT_WORKER_SEED;
+    Seeds seeds = Seeds.run(first, first + 59, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys("a recorded file was on a controller", "a recorded file had a spare copy");
+  }
+
+  @Test
   void nothingSavedIsLostToDisksThatFailUnderLiveWorkers() {
     long first = Simulation.FIRST_FAILING_DISK_SEED;
     Seeds seeds = Seeds.run(first, first + 149, 5);

@@ -201,6 +201,22 @@ public interface FileStore {
    */
   void move(Map<String, String> targets) throws IOException;
 
+  /**
+   * Gives a file that never changes a second name, durably. A store without hard links copies it.
+   */
+  default void link(String existing, String location) throws IOException {
+    byte[] buffer = new byte[1 << 16];
+    try (Reader from = open(existing);
+        Writer to = createIrreplaceable(location)) {
+      int length = buffer.length;
+      for (long at = 0; length == buffer.length; at += length) {
+        length = from.read(at, buffer, 0, buffer.length);
+        to.write(buffer, 0, length);
+      }
+      to.commit();
+    }
+  }
+
   /** Whether a file is known to be the one that had this version before it was moved. */
   default boolean isMovedFrom(Entry file, String version) throws IOException {
     return file.version().equals(version);

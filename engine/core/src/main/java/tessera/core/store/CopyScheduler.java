@@ -76,7 +76,7 @@ final class CopyScheduler {
     /** A repair that must end within the grace of a worker that has given notice. */
     HAND_OVER("hand-over", 16, Ticks.PER_SECOND),
     REPAIR("replicate", 16, 10 * Ticks.PER_SECOND),
-    SPARE("spare", 2, 60 * Ticks.PER_SECOND),
+    SPARE("spare", 16, 60 * Ticks.PER_SECOND),
     TRANSFER("transfer", 4, 2 * Ticks.PER_SECOND),
     /** A transfer to a store, for which clients of a serving job wait. */
     CONFIRMATION("confirm", 4, Ticks.PER_SECOND),
@@ -283,6 +283,7 @@ final class CopyScheduler {
     private long begunTick;
     private int lateAttempts;
     private long notBeforeTick;
+    private boolean keepsOffsets;
     private int failedReads;
     private int failedWrites;
     private String problem = "";
@@ -376,6 +377,11 @@ final class CopyScheduler {
     private List<String> fullHolders() {
       SavedFile file = sources.getFirst().file();
       return file.isStriped() ? file.holders().subList(0, 1) : file.holders();
+    }
+
+    /** Leaves the segments of its one source where they are, with gaps for the dead ones. */
+    void keepOffsets() {
+      keepsOffsets = true;
     }
 
     /** Prefers other targets to this one. */
@@ -500,7 +506,9 @@ final class CopyScheduler {
     /** For segments that have the same content as the sources'. */
     Manifest.Relocation relocationOf(List<Segment> replaced) {
       List<String> holders = targets.stream().map(Member::name).toList();
-      return Manifest.Relocation.of(replaced, name, to.isShared() ? List.of() : holders);
+      return keepsOffsets
+          ? Manifest.Relocation.atSameOffsets(replaced, name, holders)
+          : Manifest.Relocation.of(replaced, name, to.isShared() ? List.of() : holders);
     }
 
     /**
@@ -544,6 +552,7 @@ final class CopyScheduler {
               // A worker may be writing to many storages at once.
               to.isShared() ? partBytes / 4 : partBytes,
               kind != Kind.REPAIR && kind != Kind.SPARE && kind != Kind.TRANSFER,
+              keepsOffsets,
               kind.lane);
       restarted.clear();
       targets.forEach(target -> assign(target, work));

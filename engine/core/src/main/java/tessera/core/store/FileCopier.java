@@ -81,6 +81,8 @@ public final class FileCopier {
    *
    * @param addresses of the sources' live holders, and of others that can relay a read
    * @param urgent whether a checkpoint, a publication or a leaving worker is waiting for it
+   * @param keepsOffsets whether the segments of its one source instead stay where they are in the
+   *     file, so that a holder of that only needs to give it the new name
    * @param lane the name of its queue
    */
   public record Copy(
@@ -91,6 +93,7 @@ public final class FileCopier {
       Map<String, String> addresses,
       int partBytes,
       boolean urgent,
+      boolean keepsOffsets,
       String lane)
       implements Task {
     boolean handsOver() {
@@ -240,6 +243,11 @@ public final class FileCopier {
   private ReplicaReport copy(long id, Copy work) throws IOException {
     DatasetDirectory from = store.directoryAt(work.from);
     DatasetDirectory to = store.directoryAt(work.to);
+    if (work.keepsOffsets && hasIntactCopy(work.from.dataset, work.sources.getFirst())) {
+      SavedFileName own = work.sources.getFirst().file.name();
+      to.files().link(from.locationOf(own), to.locationOf(work.name));
+      return report(id, Optional.empty());
+    }
     SavedFileReader reader =
         SavedFileReader.outsideAnEpoch(scope, store, work.from, self, work.addresses, leader);
     if (work.urgent && !work.to.isShared()) {
@@ -260,8 +268,11 @@ public final class FileCopier {
               .formatted(to.location()));
     }
     try (FileStore.Writer file = to.files().createIrreplaceable(to.locationOf(work.name))) {
+      long end = 0;
       for (Source source : work.sources) {
         for (Manifest.Segment segment : source.segments) {
+          writeZeros(file, work.keepsOffsets ? segment.offset() - end : 0);
+          end = segment.end();
           SegmentSearch search = new SegmentSearch(reader, source.file, segment);
           boolean found = wanted.contains(id) && append(id, search, work.partBytes, file);
           if (!wanted.contains(id)) {
@@ -280,6 +291,18 @@ public final class FileCopier {
       file.commit();
     }
     return report(id, Optional.empty());
+  }
+
+  private boolean hasIntactCopy(long dataset, Source source) {
+    return source.file.holders().contains(self)
+        && verify(0, new Verify(dataset, source)).outcome() == Outcome.DONE;
+  }
+
+  private static void writeZeros(OutputStream file, long bytes) throws IOException {
+    byte[] zeros = new byte[(int) Math.min(bytes, Payload.CAPACITY)];
+    for (long left = bytes; left > 0; left -= zeros.length) {
+      file.write(zeros, 0, (int) Math.min(left, zeros.length));
+    }
   }
 
   /** Returns whether all of the segment was found, and is still wanted. */

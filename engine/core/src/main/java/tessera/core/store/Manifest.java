@@ -141,6 +141,13 @@ public record Manifest(
       return new Relocation(new SavedFile(file.name, holders, 0, file.bytes), Map.of());
     }
 
+    /** The segments, in the order of their offsets, lie at the same ones in a new file. */
+    static Relocation atSameOffsets(List<Segment> live, SavedFileName name, List<String> holders) {
+      Map<Segment, Segment> moved = new HashMap<>();
+      live.forEach(each -> moved.put(each, new Segment(name, each.offset, each.bytes, each.crc)));
+      return new Relocation(new SavedFile(name, holders, 0, live.getLast().end()), moved);
+    }
+
     /** Concatenates the segments in a new file, of which each holder has a full copy. */
     public static Relocation of(List<Segment> live, SavedFileName name, List<String> holders) {
       Map<Segment, Segment> moved = new HashMap<>();

@@ -23,9 +23,10 @@ import tessera.protocol.SavedFileName;
  * while every file has three, so after a loss they then wait for the repair of the newest files
  * alone. A job with a store waits for no repair, and gets none. Runs on the event loop.
  *
- * <p>Most of what a job writes is soon replaced, so each set of holders keeps a backlog that a
- * repair would copy in about a second. Beyond that, the live segments of its oldest files are
- * copied into one new file on four workers, as in a {@link Repair}, which goes first.
+ * <p>Much of what a job writes is soon replaced, so each set of holders keeps a backlog that a
+ * repair would copy in about a second. Beyond that, its oldest files are copied to four workers
+ * under new names, as in a {@link Repair}, which goes first. The three that have a large file only
+ * link it to its new name. Small files are joined into one.
  */
 final class SpareCopies {
   static final int COPIES = ReplicaSet.COPIES + 1;
@@ -33,13 +34,16 @@ final class SpareCopies {
   private static final long BACKLOG_BYTES = 16 << 20;
   private static final int BACKLOG_FILES = 16;
 
-  /** A new file takes no more sources once it has this much, so that it can be rewritten soon. */
-  private static final long FILE_BYTES = 64 << 20;
+  /** About how much of a backlog is taken at once. */
+  private static final long STEP_BYTES = 64 << 20;
 
-  private static final int REVIEW_TICKS = Ticks.PER_SECOND / 2;
+  private static final long LEAST_WHOLE_BYTES = 64 << 10;
+  private static final int BATCHES_PER_WORKER = 8;
+
+  private static final int REVIEW_TICKS = Ticks.PER_SECOND / 3;
 
   /** Its sources are pinned, since a checkpoint may do without some of them meanwhile. */
-  private record Batch(Copy copy, Runnable unpin) {
+  private record Batch(List<SavedFile> sources, Copy copy, Runnable unpin) {
     void end() {
       copy.abandon();
       unpin.run();
@@ -49,14 +53,12 @@ final class SpareCopies {
   private final Store store;
   private final Dataset dataset;
 
-  /** By the holders of their sources. */
-  private final Map<Set<Member>, Batch> batches = new LinkedHashMap<>();
+  private final List<Batch> batches = new ArrayList<>();
 
   /** The workers to which the batches go. */
   private List<Member> candidates = List.of();
 
   private long notBeforeTick;
-  private boolean changed;
 
   SpareCopies(Store store, Dataset dataset) {
     this.store = store;
@@ -86,14 +88,13 @@ final class SpareCopies {
 
   /** The copies that a worker must keep, although no manifest names them yet. */
   List<SavedFileName> unfinishedOn(String holder) {
-    return Repair.namesOn(holder, batches.values().stream().map(Batch::copy).toList());
+    return Repair.namesOn(holder, batches.stream().map(Batch::copy).toList());
   }
 
   void tick() {
-    if (!changed && store.clock.now() % REVIEW_TICKS != 0) {
+    if (store.clock.now() % REVIEW_TICKS != 0) {
       return;
     }
-    changed = false;
     Optional<Dataset.Owner> owner =
         dataset
             .ownerForRepair()
@@ -103,58 +104,58 @@ final class SpareCopies {
     List<Member> usable =
         owner.isEmpty() ? List.of() : store.staying().stream().filter(store::isGoodTarget).toList();
     if (!usable.equals(candidates)) {
-      batches.values().forEach(Batch::end);
+      batches.forEach(Batch::end);
       batches.clear();
       candidates = usable;
     }
     if (candidates.size() >= COPIES) {
       recordFinished(owner.orElseThrow());
       beginBatches(dataset.latest().orElseThrow());
-      for (Batch batch : batches.values()) {
+      for (Batch batch : batches) {
         batch.copy.advance(candidates, COPIES, targets -> targets.size() == COPIES);
       }
     }
   }
 
   private void recordFinished(Dataset.Owner owner) {
-    List<Batch> finished = batches.values().stream().filter(each -> each.copy.isDurable()).toList();
+    List<Batch> finished = batches.stream().filter(each -> each.copy.isDurable()).toList();
     if (!finished.isEmpty()) {
       owner.relocate(finished.stream().map(each -> each.copy.relocation()).toList());
-      batches.values().removeAll(finished);
+      batches.removeAll(finished);
       finished.forEach(each -> each.unpin.run());
     }
   }
 
   private void beginBatches(Manifest manifest) {
     Census census = dataset.census();
-    Map<Set<Member>, List<SavedFile>> backlogs =
-        manifest.files().stream()
-            .filter(file -> !file.isShared() && census.of(file).remaining() < COPIES)
-            .sorted(Comparator.comparingLong(file -> file.name().checkpoint()))
-            .collect(
-                Collectors.groupingBy(
-                    file -> Set.copyOf(census.liveHolders(file)),
-                    LinkedHashMap::new,
-                    Collectors.toList()));
-    backlogs.keySet().removeAll(batches.keySet());
-    backlogs
-        .values()
-        .removeIf(files -> isSmall(files.size(), files.stream().mapToLong(SavedFile::bytes).sum()));
-    if (backlogs.isEmpty()) {
-      return;
-    }
+    Set<SavedFile> begun =
+        batches.stream().flatMap(each -> each.sources.stream()).collect(Collectors.toSet());
     Map<SavedFileName, List<Segment>> live = manifest.segmentsByFile();
-    backlogs.forEach(
-        (holders, files) -> {
-          List<Source> sources =
-              oldestOf(
-                  files.stream()
-                      .map(file -> new Source(file, live.getOrDefault(file.name(), List.of())))
-                      .toList());
-          if (!sources.isEmpty()) {
-            batches.put(holders, newBatch(manifest, sources));
-          }
-        });
+    Map<Set<Member>, List<Source>> backlogs = new LinkedHashMap<>();
+    manifest.files().stream()
+        .filter(file -> !file.isShared() && !begun.contains(file))
+        .filter(file -> census.of(file).remaining() < COPIES)
+        .sorted(Comparator.comparingLong(file -> file.name().checkpoint()))
+        .forEach(
+            file ->
+                backlogs
+                    .computeIfAbsent(Set.copyOf(census.liveHolders(file)), _ -> new ArrayList<>())
+                    .add(new Source(file, live.getOrDefault(file.name(), List.of()))));
+    for (List<Source> backlog : backlogs.values()) {
+      if (batches.size() < BATCHES_PER_WORKER * candidates.size()) {
+        Map<Boolean, List<Source>> oldest =
+            oldestOf(backlog).stream().collect(Collectors.partitioningBy(SpareCopies::isKeptWhole));
+        for (Source whole : oldest.getOrDefault(true, List.of())) {
+          begin(List.of(whole)).keepOffsets();
+        }
+        Optional.ofNullable(oldest.get(false)).filter(it -> !it.isEmpty()).ifPresent(this::begin);
+      }
+    }
+  }
+
+  /** Small files are better joined, and those that are mostly dead written anew. */
+  private static boolean isKeptWhole(Source source) {
+    return source.bytes() >= LEAST_WHOLE_BYTES && 2 * source.bytes() >= source.file().bytes();
   }
 
   private static boolean isSmall(int files, long bytes) {
@@ -168,7 +169,7 @@ final class SpareCopies {
       return List.of();
     }
     int count = 0;
-    for (long taken = 0; taken < FILE_BYTES && !isSmall(2 * (backlog.size() - count), 2 * left); ) {
+    for (long taken = 0; taken < STEP_BYTES && !isSmall(2 * (backlog.size() - count), 2 * left); ) {
       long bytes = backlog.get(count++).bytes();
       taken += bytes;
       left -= bytes;
@@ -176,18 +177,20 @@ final class SpareCopies {
     return backlog.subList(0, count);
   }
 
-  private Batch newBatch(Manifest manifest, List<Source> sources) {
+  private Copy begin(List<Source> sources) {
     Place disks = new Place(dataset.id(), "");
     List<SavedFile> files = sources.stream().map(Source::file).toList();
-    return new Batch(
+    Copy copy =
         store.scheduler
-        .new Copy(CopyScheduler.Kind.SPARE, disks, sources, disks, this::copyChanged),
-        dataset.pin(new Manifest(manifest.id(), 0, new byte[0], files, List.of(), 0)));
+        .new Copy(CopyScheduler.Kind.SPARE, disks, sources, disks, this::copyChanged);
+    Runnable unpin = dataset.pin(new Manifest(0, 0, new byte[0], files, List.of(), 0));
+    batches.add(new Batch(files, copy, unpin));
+    return copy;
   }
 
   /** After a failure it starts afresh, since a source may have been replaced by then. */
   private void copyChanged(Copy copy) {
-    changed = true;
+
     if (copy.isWaiting()) {
       dataset.releaseUnneeded();
     }

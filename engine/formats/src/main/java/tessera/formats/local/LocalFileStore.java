@@ -332,6 +332,12 @@ public final class LocalFileStore implements FileStore {
   }
 
   @Override
+  public void link(String existing, String location) throws IOException {
+    Path link = Files.createLink(path(location), path(existing));
+    syncIfPresent(parent(link));
+  }
+
+  @Override
   public void delete(String location) throws IOException {
     Path path = path(location);
     if (Files.exists(path, LinkOption.NOFOLLOW_LINKS)) {

@@ -38,6 +38,11 @@ public record Fault(String name, Consumer<FaultInstance> effect) {
     return OutageFaults.ALL;
   }
 
+  /** A worker is away for long, so that controllers and spare copies are relied on. */
+  public static List<Fault> absentWorkers() {
+    return AbsentWorkerFaults.ALL;
+  }
+
   /** A leader that has been replaced, and has not heard of it, still answers a table's readers. */
   public static List<Fault> deposedLeader() {
     return List.of(NetworkFaults.UNAWARE_LEADER);

@@ -94,11 +94,20 @@ final class AcknowledgedSurvivesTwoDisks extends Invariant implements Observer {
     }
     Saved next = new Saved(job, submitted.spec(), Wire.decode(Manifest.class, manifest));
     Saved before = byName.put(next.spec.name(), next);
-    if (before != null && acknowledgedAfter.containsKey(job)) {
+    if (before != null && acknowledgedAfter.containsKey(job) && !isCopiedBack(before, next)) {
       int left =
           fewestCopies(before, at -> copies.isIntact(at) && !copies.mayHaveBeenUnreadable(at));
       require(next, left, "recorded a checkpoint");
     }
+  }
+
+  /** A repair from the store, which keeps its copy. Those files had none on any disk before. */
+  private static boolean isCopiedBack(Saved before, Saved next) {
+    return before.manifest.id() == next.manifest.id()
+        && !next.manifest
+            .files()
+            .containsAll(
+                before.manifest.files().stream().filter(Manifest.SavedFile::isShared).toList());
   }
 
   private void require(Saved saved, int atMost, String deed) {

@@ -65,23 +65,32 @@ public final class CountersWorkload implements Restorable {
   private record Operation(TableRequest request, Consumer<TableReply> check) {}
 
   public CountersWorkload(Cluster cluster, String name) {
-    this(cluster, name, OptionalInt.empty(), Optional.empty());
+    this(cluster, name, OptionalInt.empty(), Optional.empty(), 1);
+  }
+
+  /** It has enough keys and calls for its files to be given spare copies. */
+  public static CountersWorkload busy(Cluster cluster, String name) {
+    return new CountersWorkload(cluster, name, OptionalInt.empty(), Optional.empty(), 8);
   }
 
   /** The job is an {@link InputProbe}, whose files are lost or changed once it has answered. */
   public static CountersWorkload withInput(Cluster cluster, String name) {
     ProbedInput input = cluster.world().random().among(List.of(ProbedInput.values()));
-    return new CountersWorkload(cluster, name, OptionalInt.empty(), Optional.of(input));
+    return new CountersWorkload(cluster, name, OptionalInt.empty(), Optional.of(input), 1);
   }
 
   /** Its clients ask for stamps, use old and forged ones, and repeat updates long afterwards. */
   public static CountersWorkload withExpiringIds(Cluster cluster, String name) {
     return new CountersWorkload(
-        cluster, name, OptionalInt.of(cluster.world().random().between(1, 6)), Optional.empty());
+        cluster, name, OptionalInt.of(cluster.world().random().between(1, 6)), Optional.empty(), 1);
   }
 
   private CountersWorkload(
-      Cluster cluster, String name, OptionalInt rememberedIds, Optional<ProbedInput> input) {
+      Cluster cluster,
+      String name,
+      OptionalInt rememberedIds,
+      Optional<ProbedInput> input,
+      int scale) {
     world = cluster.world();
     random = world.random();
     expiringIds = rememberedIds.stream().mapToObj(ExpiringIds::new).findAny();
@@ -93,9 +102,9 @@ public final class CountersWorkload implements Restorable {
       inputFiles.addAll(ProbedInput.files(directory).keySet());
     }
     history = new NeverServedStale(world);
-    updates = new int[random.between(1, 6)];
+    updates = new int[scale * random.between(1, 6)];
     thinkingNanos = random.span(MILLISECOND, SECOND);
-    callsLeft = random.between(10, 50);
+    callsLeft = scale * random.between(10, 50);
     cluster.offer(name, counters);
     callsLeftAtFailure = random.oneIn(2) ? random.below(callsLeft) : NEVER;
     // Each partition forgets for itself, so with many of them few ids would expire.

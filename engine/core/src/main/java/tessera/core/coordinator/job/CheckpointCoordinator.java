@@ -204,10 +204,14 @@ final class CheckpointCoordinator implements Dataset.Owner {
     currentCut = cut;
     unsaved = true;
     if (calls.showsOnlySavedValues() && replies.wouldWaitForDisks()) {
-      // That proves that this leader still led, as the write of a checkpoint would.
-      metadata.term.confirm(calls.takeRepliesToQueries());
+      answerQueries();
     }
     maybeBegin(state.isDue(cut.round(), numbered, now()) || (numbered && risksTooMuch()));
+  }
+
+  /** The confirmation proves that this leader still led, as the write of a checkpoint would. */
+  private void answerQueries() {
+    metadata.term.confirm(calls.takeRepliesToQueries());
   }
 
   /**
@@ -280,11 +284,14 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   /**
-   * At each tick while the checkpoint in flight is delayed: whether to end the epoch, so that reads
-   * need not wait for updates that cannot be saved. A disk that may only be slow gets twice as long
-   * each time, or it would never save them.
+   * At each tick while the checkpoint in flight is delayed: answers the queries that need none.
+   * Returns whether to end the epoch, so that others need not wait for updates that cannot be
+   * saved. A disk that may only be slow gets twice as long each time, or it would never save them.
    */
   boolean undoesUpdatesForReads() {
+    if (calls.showsOnlySavedValues()) {
+      answerQueries();
+    }
     if (!state.isSaving() || !calls.hasQueryBehindUpdate() || dataset.hasLostFiles()) {
       return false;
     }
