@@ -1,6 +1,6 @@
 # kmeans read pandas' header as a vector
 
-Date: 2027-01-09. Status: fixed, except above short vectors of small whole numbers.
+Date: 2027-01-09. Status: fixed. The rule below was replaced by [a refusal with an option](../../decisions/stated-vectors.md), which leaves nothing open.
 
 **Found by** an independent check of the clients. Without `--header`, `0,1,2` was a point.
 

@@ -1,6 +1,6 @@
 # Quotes were misread in files named like parts
 
-Date: 2027-01-09. Status: fixed for the suffix; open for a part whose ids all have quotes.
+Date: 2027-01-09. Status: fixed. The rule below was replaced by [reading the manifest](../../decisions/output-manifest.md), which also settles a part whose ids all have quotes.
 
 **Found** by reading the fixes for quotes, and reproduced on real processes. `graph load` of a job's own output left out the page `"#1"`. The seed `"a#x"` of DuckDB got no rank from a file named `part-00000.txt`.
 

@@ -1,6 +1,6 @@
 # Without `--header`, `kmeans` read the header `1,2,3` as a vector
 
-Date: 2027-01-09. Status: fixed, except above short vectors of whole numbers.
+Date: 2027-01-09. Status: fixed. The rule below was replaced by [a refusal with an option](../../decisions/stated-vectors.md), which leaves nothing open.
 
 **Found by** an independent check of the fixes after 83fa6cce. pandas writes that header once a label has been dropped.
 

@@ -1,6 +1,6 @@
 # Quotes stayed in edges and seeds named like parts
 
-Date: 2027-01-09. Status: fixed.
+Date: 2027-01-09. Status: fixed. [The manifest](../../decisions/output-manifest.md) has since removed its cost.
 
 **Found by** an independent check of bd83d6be, which caused it. No release has it. The line `"a"`, tab, `1` of pandas or R in `part-00000.tsv` gave the page `"a"`, with its quotes.
 

@@ -68,7 +68,10 @@ public record Output(
 
   /** What the part files hold, from {@code --output-format}. A job writes all the same way. */
   public enum Format {
-    /** A line's fields with a space between them. */
+    /**
+     * A line's fields with a space between them, or with tabs if one of them holds a space. A lone
+     * field of that kind is followed by a tab if the output declares its columns.
+     */
     TEXT,
     /** The same with a tab between them, so that a field may hold spaces, but no tab. */
     TSV,

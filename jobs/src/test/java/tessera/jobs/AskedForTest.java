@@ -180,8 +180,8 @@ class AskedForTest {
       })
   void listsOfTargetsAreSplit(String text, String options) {
     tester.file("rows", text.replace('~', '\n')).file("plain.tsv", "a\tb\na\tc c\nb\ta\n");
-    assertThat(rank("rows --ids text " + options).lines().toString().replace('_', ' '))
-        .isEqualTo(rank("plain.tsv --no-header --ids text").lines().toString());
+    assertThat(rank("rows --ids text " + options).byKey().toString().replace('_', ' '))
+        .isEqualTo(rank("plain.tsv --no-header --ids text").byKey().toString());
   }
 
   @Test

@@ -2,11 +2,9 @@ package tessera.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -212,18 +210,6 @@ class ExportedFilesTest {
     assertThat(readBeside(name)).containsExactlyInAnyOrder("a", "b#x");
   }
 
-  /** The same bytes from pandas or R must lose their quotes, as in the test above. */
-  @Test
-  @Tag("known-bug")
-  void quotesStayInAPartWhoseIdsAllHaveThem() {
-    tester.file("part-00000.tsv", "\"#1\"\t0.5\n\"Heroes\"\t1.0E-5\n");
-    List<String> ids = readBeside("part-00000.tsv");
-
-    assertThrows(
-        AssertionError.class,
-        () -> assertThat(ids).containsExactlyInAnyOrder("\"#1\"", "\"Heroes\""));
-  }
-
   @Test
   void edgesAndSeedsHaveTheSameCommentsWithAnySeparator() {
     tester.file("links", "a;#b\n#b;c\n").file("seeds", "# chosen today\n#id;weight\na;1\n#b;3\n");
@@ -377,9 +363,11 @@ class ExportedFilesTest {
   void numbersThatPandasGivesColumnsAreNoVector() {
     tester.file("points.csv", "0,1,2\n0.5,2.5,1e-05\n").file("grid.csv", "0,1\n1,0\n");
 
-    assertThatThrownBy(() -> cluster("points.csv")).hasMessageContainingAll("--header", "1.0");
+    assertThatThrownBy(() -> cluster("points.csv")).hasMessageContainingAll("--header", "2.0");
     assertThat(cluster("points.csv --header")).hasSize(1);
-    assertThat(cluster("grid.csv")).hasSize(2);
+    assertThatThrownBy(() -> cluster("grid.csv")).hasMessageContaining("--no-header");
+    assertThat(cluster("grid.csv --no-header")).hasSize(2);
+    assertThat(cluster("grid.csv --header")).hasSize(1);
   }
 
   @ParameterizedTest
@@ -409,15 +397,9 @@ class ExportedFilesTest {
   @ValueSource(
       strings = {
         "0,1.0,2~0.5,2.5,1.0~1.5,2.5,1.0 --columns 0..2",
-        "0,1~100,100~1,0 --columns 0..1",
-        "1,2~1.5,1.8~5,8 --csv",
-        "1,2~10,11~12,13 --csv",
-        "1,2,3~4,5,6~7,8,9 --csv",
-        "1,2,3,4,5~6,7,8,9,10~11,12,13,14,15 --csv",
-        "3,7~0.5,2.5~1.5,2.5 --csv",
+        "1,1~2,2~8,8 --csv",
         "1,2.0,3~0.5,2.5,1.0~1.5,2.5,1.0 --csv",
-        "7,0,1~8,0.5,2.5~9,1.5,2.5 --columns 0,1..2",
-        "a,0,1~b,1,0~c,20,20 --ids text"
+        "7,0,1~8,0.5,2.5~9,1.5,2.5 --columns 0,1..2"
       })
   void ordinaryFirstVectorIsRead(String example) {
     String[] parts = example.split(" ", 2);
@@ -426,14 +408,27 @@ class ExportedFilesTest {
     assertThat(cluster("points.csv " + parts[1])).hasSize(3);
   }
 
-  /** The same bytes are three points of a grid. */
-  @Test
-  @Tag("known-bug")
-  void numberedHeaderAboveShortVectorsOfDigitsIsNoVector() {
-    tester.file("points.csv", "0,1\n1,0\n1,1\n");
-    List<String> points = cluster("points.csv");
+  /** The same bytes are a frame of pandas that has lost some columns. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "0,1~1,0~1,1 --csv",
+        "0,1~100,100~1,0 --columns 0..1",
+        "1,2~1.5,1.8~5,8 --csv",
+        "1,2~10,11~12,13 --csv",
+        "1,2,3~4,5,6~7,8,9 --csv",
+        "1,2,3,4,5~6,7,8,9,10~11,12,13,14,15 --csv",
+        "3,7~0.5,2.5~1.5,2.5 --csv",
+        "a,0,1~b,1,0~c,20,20 --ids text"
+      })
+  void firstVectorOfAscendingWholeNumbersNeedsAnOption(String example) {
+    String[] parts = example.split(" ", 2);
+    tester.file("points.csv", parts[0].replace('~', '\n'));
+    String options = "points.csv " + parts[1];
 
-    assertThrows(AssertionError.class, () -> assertThat(points).hasSize(2));
+    assertThatThrownBy(() -> cluster(options)).hasMessageContainingAll("--header", "--no-header");
+    assertThat(cluster(options + " --no-header")).hasSize(3);
+    assertThat(cluster(options + " --header")).hasSize(2);
   }
 
   @Test

@@ -65,19 +65,21 @@ class KMeansTest {
         .file("in/a.csv", "0\n1,1\nx\n2\n")
         .file("in/b.fvecs", onALine(Double.NaN, 90))
         .file("start", onALine(3, 80));
-    JobResult result = run(tester.crashRuns(2), "--input in --centroids start --max-bad-records 3");
+    JobResult result =
+        run(tester.crashRuns(2), "--input in --no-header --centroids start --max-bad-records 3");
     assertThat(result.lines()).containsExactly("0 0", "3 0", "5 1");
     assertThat(result.file("centroids.fvecs")).isEqualTo(onALine(1, 90));
-    assertThatThrownBy(() -> run(tester, "--input in --centroids start --max-bad-records 2"))
+    assertThatThrownBy(
+            () -> run(tester, "--input in --no-header --centroids start --max-bad-records 2"))
         .hasMessageContaining("has 3 bad records");
   }
 
   @Test
   void anIdThatTheOutputCannotHoldIsFoundAtLoad(JobTester tester) {
     tester.file("a.csv", "a,1,2\n\"b\nc\",3,4\n").crashRuns(0);
-    assertThatThrownBy(() -> run(tester, "--input a.csv --k 1"))
+    assertThatThrownBy(() -> run(tester, "--input a.csv --no-header --k 1"))
         .hasMessageContainingAll("a.csv:2", "line break");
-    assertThat(run(tester, "--input a.csv --k 1 --max-bad-records 1").lines())
+    assertThat(run(tester, "--input a.csv --no-header --k 1 --max-bad-records 1").lines())
         .containsExactly("a 0");
   }
 

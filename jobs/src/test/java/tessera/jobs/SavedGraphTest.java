@@ -254,7 +254,9 @@ class SavedGraphTest {
         if (damage < damages.size()) {
           tester.file(copy + "/" + victim, damages.get(damage).apply(saved.file(victim)));
         }
-        assertRefused("saved graph", "--input=" + copy);
+        boolean lostManifest = victim.equals("graph.manifest") && damage == damages.size();
+        assertRefused(
+            lostManifest ? "graph.manifest has been removed" : "saved graph", "--input=" + copy);
       }
     }
     assertThat(copies).isEqualTo(damagedCopies);

@@ -40,10 +40,9 @@ public final class JobResult {
   public Map<String, String> byKey() {
     boolean tsv =
         files.keySet().stream().anyMatch(name -> name.startsWith("part-") && name.contains(".tsv"));
-    String separator = tsv ? "\t" : " ";
     Map<String, String> values = new LinkedHashMap<>();
     for (String line : lines()) {
-      String[] halves = line.split(separator, 2);
+      String[] halves = line.split(tsv || line.contains("\t") ? "\t" : " ", 2);
       if (values.put(halves[0], halves.length > 1 ? halves[1] : "") != null) {
         throw new IllegalStateException("more than one line starts with " + halves[0]);
       }

@@ -47,7 +47,10 @@ class RecordedListingTest {
   void listingGivesTheSameSplitsWhenTheFilesAreOutOfSight(String input) throws IOException {
     write("days/1/a.txt");
     write("days/2/b.txt");
-    write("days/2/_SUCCESS");
+    Files.writeString(write("days/2/_SUCCESS"), "{\"committer\": \"magic\"}");
+    Files.writeString(
+        write("days/1/_SUCCESS"),
+        "{\"job\":\"j\",\"claim\":\"1\",\"files\":[\"a.txt\"],\"bytes\":[4],\"crc32c\":[\"0000000a\"]}\n");
     Files.createSymbolicLink(top.resolve("days/3"), write("elsewhere/c.txt").getParent());
     String location = top + "/" + input;
     List<Split> live = split(store, location);
@@ -173,7 +176,9 @@ class RecordedListingTest {
 
   private FileStore listed(String location, Volumes volumes) throws IOException {
     Lister lister = new Lister(store, /* ownStaging= */ "");
-    assertThat(lister.filesOf(new Lister.Source(location, Optional.empty()))).isNotEmpty();
+    List<Entry> files = lister.filesOf(new Lister.Source(location, Optional.empty()));
+    assertThat(files).isNotEmpty();
+    lister.pinMarkersOf(files);
     InputListing recorded = InputListing.decode(lister.listing(Volumes.NONE).encode());
     return new ListedFiles(
         store, recorded, volumes, /* loaded= */ true, new ListedFiles.KnownBlocks());

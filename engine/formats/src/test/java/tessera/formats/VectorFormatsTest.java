@@ -82,8 +82,17 @@ class VectorFormatsTest {
         "a.csv   | | 1,2e2~0,4.0~5,0",
         "a.txt   | | # numpy~1 200~0 4~5 0",
         "glove   | | the 1 200~of 0 4~and 5 0",
+        "glove   | | the 1 200~# a comment~, 0 4~# 5 0",
+        "glove   | | the 1 200~\" 0 4~#1 5 0",
+        "glove   | --comment=# | the 1 200~#old 9 9~of 0 4~and 5 0",
+        "a.emb   | | 3 2~7 1 200~8 0 4~9 5 0",
+        "a.emb   | --header --columns=0,1..2 | 3 2~7 1 200~8 0 4~9 5 0",
+        "a.vec   | | 3000000 2~</s> 1 200 ~\"\" 0 4 ~# 5 0 ",
+        "a.csv   | --no-header | 1,200~0,4~5,0",
+        "a.csv   | --header | 1,2~1,200~0,4~5,0",
+        "a.csv   | --header | word,x,y~a,1,200~b,0,4~c,5,0",
         "a.csv   | --header | ,0,1~0,1,200~1,0,4~2,5,0",
-        "a.csv   | --header | product,x,y~7,1,200~8,0,4~9,5,0",
+        "a.csv   | --header --columns=product,x..y | product,x,y~7,1,200~8,0,4~9,5,0",
         "a.csv   | --header --columns=width..height | width,height,kind~1,200,7~0,4,8~5,0,9",
         "a.csv   | --header | id,embedding~a,\"[1, 200]\"~b,[0. 4.]~c,\"{5,0}\"",
         "a.csv | --header | x,y,id,~1,200,7.0,~0,4,8.0,~5,0,9.0,",
@@ -101,9 +110,14 @@ class VectorFormatsTest {
         "--header | x,y,label~1,2,3 | --columns",
         "--header --columns=x,y | x,y~1,2 | FIRST..LAST",
         "--csv | x,y~1,2 | --header",
-        "--csv | 1,2~3,4,5 | a.csv:2: expected 2 fields",
-        "--csv | 1,2~3,nan | a.csv:2: expected numbers",
-        "--ids=text --csv | 1,2 | have no ids"
+        "--header | age,x,y~7,1,2 | '--columns age,x..y or --columns age..y'",
+        "--header | x,y,z~NA,1,2 | '--columns x,y..z or --columns x..z'",
+        "--csv | NA,2,1~3,2,1 | '--columns 0,1..2'",
+        "--csv | 7,0.5,2.5~3,1.5,2.5 | '--columns 0,1..2'",
+        "--csv | 0,1~1,0~1,1 | --no-header",
+        "--no-header | 1,2~3,4,5 | a.csv:2: expected 2 fields",
+        "--no-header | 1,2~3,nan | a.csv:2: expected numbers",
+        "--ids=text --no-header | 1,2 | have no ids"
       })
   void textThatMayBeMeantOtherwiseIsRefused(String options, String text, String cause)
       throws IOException {
@@ -137,6 +151,23 @@ class VectorFormatsTest {
     ParquetTableTest.write(
         directory.resolve("a.parquet"), fields, List.of(dense, sparse(1, 4), sparse(0, 5)));
     assertThat(read(option.isEmpty() ? new String[0] : new String[] {option})).isEqualTo(VECTORS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "--columns=id,features", "--columns=features.values"})
+  void sparksJsonMayBeginWithAnyNumberOfDenseVectors(String option) throws IOException {
+    String[] options = option.isEmpty() ? new String[0] : new String[] {option};
+    String line = "{\"id\":1,\"features\":{%s}}\n";
+    String dense = line.formatted("\"type\":1,\"values\":[1.0,200.0]").repeat(150);
+    String sparse = line.formatted("\"type\":0,\"size\":2,\"indices\":[1],\"values\":[4.0]");
+    Path file = Files.writeString(directory.resolve("a.json"), dense);
+    assertThat(read(options)).hasSize(150).containsOnly(VECTORS.get(0));
+
+    Files.writeString(file, dense + sparse + dense);
+    assertThat(read(options)).hasSize(301).containsOnlyOnce(VECTORS.get(1));
+
+    Files.writeString(file, dense + line.formatted("\"type\":0,\"size\":9,\"values\":[1,2]"));
+    assertThatThrownBy(() -> read(options)).hasMessageContainingAll(":151:", "indices");
   }
 
   @ParameterizedTest

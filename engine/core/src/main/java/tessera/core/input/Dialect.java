@@ -63,6 +63,11 @@ public record Dialect(
         splitting, separator, NO_COMMENT, splitting == Splitting.CSV, false, Optional.empty());
   }
 
+  /** Whether it is {@link #stated}. */
+  public boolean isStated() {
+    return firstLine.isEmpty() && !padded;
+  }
+
   public boolean isCsv() {
     return splitting == Splitting.CSV;
   }

@@ -15,6 +15,7 @@ import tessera.api.FileInput;
  * @param list a column that is a list in the input as a whole, which one file may not show; or
  *     empty
  * @param dialect how its lines are split if it is text, once that is bound
+ * @param checksum the CRC-32C of the whole file, if a manifest states it
  */
 public record Split(
     String location,
@@ -26,7 +27,8 @@ public record Split(
     FileInput settings,
     Optional<TablePart> part,
     String list,
-    Optional<Dialect> dialect) {
+    Optional<Dialect> dialect,
+    Optional<Integer> checksum) {
   /** With no list, and not yet bound. */
   public Split(
       String location,
@@ -37,7 +39,18 @@ public record Split(
       List<String> hosts,
       FileInput settings,
       Optional<TablePart> part) {
-    this(location, start, end, bytes, version, hosts, settings, part, "", Optional.empty());
+    this(
+        location,
+        start,
+        end,
+        bytes,
+        version,
+        hosts,
+        settings,
+        part,
+        "",
+        Optional.empty(),
+        Optional.empty());
   }
 
   /** Of a file that is no part of a table. */
@@ -52,6 +65,11 @@ public record Split(
     this(location, start, end, bytes, version, hosts, settings, Optional.empty());
   }
 
+  /** Whether the writer of its file has stated the dialect. */
+  public boolean hasStatedDialect() {
+    return dialect.filter(Dialect::isStated).isPresent();
+  }
+
   public boolean isCompressed() {
     return bytes > end - start;
   }
@@ -64,13 +82,12 @@ public record Split(
   /** As it is sent to a worker. */
   Split forReader() {
     return new Split(
-        location, start, end, bytes, version, List.of(), settings, part, list, dialect);
+        location, start, end, bytes, version, List.of(), settings, part, list, dialect, checksum);
   }
 
   /** The same, to be read as CSV when and how another input is. */
   public Split withCsvOptionsOf(FileInput other) {
-    FileInput its = settings.withSyntaxOf(other);
-    return new Split(location, start, end, bytes, version, hosts, its, part, list, dialect);
+    return withSettings(settings.withSyntaxOf(other));
   }
 
   /** The same, to be read to its end however many records are bad. */
@@ -84,20 +101,42 @@ public record Split(
             settings.backslashEscapes(),
             Long.MAX_VALUE,
             settings.syntax());
-    return new Split(location, start, end, bytes, version, hosts, its, part, list, dialect);
+    return withSettings(its);
+  }
+
+  public Split withSettings(FileInput its) {
+    return new Split(
+        location, start, end, bytes, version, hosts, its, part, list, dialect, checksum);
   }
 
   public Split withDialect(Dialect bound) {
     return new Split(
-        location, start, end, bytes, version, hosts, settings, part, list, Optional.of(bound));
+        location,
+        start,
+        end,
+        bytes,
+        version,
+        hosts,
+        settings,
+        part,
+        list,
+        Optional.of(bound),
+        checksum);
+  }
+
+  public Split withChecksum(Optional<Integer> stated) {
+    return new Split(
+        location, start, end, bytes, version, hosts, settings, part, list, dialect, stated);
   }
 
   public Split withList(String column) {
-    return new Split(location, start, end, bytes, version, hosts, settings, part, column, dialect);
+    return new Split(
+        location, start, end, bytes, version, hosts, settings, part, column, dialect, checksum);
   }
 
   public Split withPart(Optional<TablePart> other) {
-    return new Split(location, start, end, bytes, version, hosts, settings, other, list, dialect);
+    return new Split(
+        location, start, end, bytes, version, hosts, settings, other, list, dialect, checksum);
   }
 
   /** With the default settings. */

@@ -126,6 +126,12 @@ public final class Glob {
     return true;
   }
 
+  /** Whether a glob's last part is matched with the files of a directory that it searches. */
+  public static boolean endsIn(String glob, String directory) {
+    return !glob.endsWith("/")
+        && glob.split("/+", -1).length == (directory + "/name").split("/+", -1).length;
+  }
+
   private static boolean matches(String part, String name) {
     try {
       return part.equals(name)

@@ -79,6 +79,7 @@ public record FirstListing(FileStore store, Volumes ofJob, String ownStaging, St
       for (Lister.Source source : Lister.Source.of(input)) {
         InputVolumes.requireMounted(ofJob, source.location(), mounts);
         List<FileStore.Entry> files = lister.filesOf(source, TablePins.installed());
+        lister.pinMarkersOf(files);
         if (files.isEmpty()) {
           ofJob.requireSame(source.location(), mounts);
         }

@@ -21,7 +21,8 @@ import tessera.protocol.Volumes;
  * @param children of each directory that was listed, in the order of their locations
  * @param described the other locations that were asked about
  * @param volumes the identities of the mounted and linked directories among them
- * @param pins by the location of a table, what {@link TablePins} gave for it
+ * @param pins by the location of a table, what {@link TablePins} gave for it; and by that of an
+ *     output's {@code _SUCCESS}, its content
  */
 public record InputListing(
     Map<String, List<Entry>> children,
@@ -107,13 +108,24 @@ public record InputListing(
         }
       } while (!rest.isEmpty());
     }
-    pins.forEach(
-        (table, pin) -> {
-          for (int at = 0; at < pin.length; at += PIN_BYTES_A_PAGE) {
-            byte[] piece = Arrays.copyOfRange(pin, at, Math.min(pin.length, at + PIN_BYTES_A_PAGE));
-            pages.add(deflate(new Page(List.of(), Map.of(), Volumes.NONE, Map.of(table, piece))));
-          }
-        });
+    Map<String, byte[]> pieces = new TreeMap<>();
+    int roomBytes = PIN_BYTES_A_PAGE;
+    for (Map.Entry<String, byte[]> pin : pins.entrySet()) {
+      byte[] bytes = pin.getValue();
+      for (int at = 0, end; at < bytes.length; at = end) {
+        end = Math.min(bytes.length, at + roomBytes);
+        pieces.put(pin.getKey(), Arrays.copyOfRange(bytes, at, end));
+        roomBytes -= end - at + pin.getKey().length();
+        if (roomBytes <= 0) {
+          pages.add(deflate(new Page(List.of(), Map.of(), Volumes.NONE, pieces)));
+          pieces = new TreeMap<>();
+          roomBytes = PIN_BYTES_A_PAGE;
+        }
+      }
+    }
+    if (!pieces.isEmpty()) {
+      pages.add(deflate(new Page(List.of(), Map.of(), Volumes.NONE, pieces)));
+    }
     pages.add(deflate(new Page(runs, described, volumes, Map.of())));
     return pages;
   }

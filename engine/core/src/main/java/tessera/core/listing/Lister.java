@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.core.job.Glob;
+import tessera.core.output.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Volumes;
 
@@ -130,6 +131,31 @@ public final class Lister extends ReadOnlyFiles {
     children.subMap(from, to).clear();
     described.subMap(from, false, to, false).clear();
     return forgotten;
+  }
+
+  /** Keeps the content of any {@code _SUCCESS} beside these files, which are read by it. */
+  public void pinMarkersOf(List<Entry> files) throws IOException {
+    List<String> beside =
+        files.stream()
+            .map(file -> file.location().substring(0, file.location().lastIndexOf('/') + 1))
+            .distinct()
+            .map(directory -> directory + Marker.NAME)
+            .toList();
+    List<Optional<byte[]>> contents = askEach(beside, this::pinOfMarker);
+    for (int at = 0; at < beside.size(); at++) {
+      String marker = beside.get(at);
+      contents.get(at).ifPresent(content -> pins.put(marker, content));
+    }
+  }
+
+  private Optional<byte[]> pinOfMarker(String location) throws IOException {
+    try {
+      Optional<Entry> marker = describe(location);
+      return marker.isPresent() ? Marker.pin(store, marker.get()) : Optional.empty();
+    } catch (AccessDeniedException _) {
+      // Permission may have been given for the input alone.
+      return Optional.empty();
+    }
   }
 
   /** Whether the listing of a source ended early, at something that cannot be read. */

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import tessera.core.job.Glob;
-import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 
 /**

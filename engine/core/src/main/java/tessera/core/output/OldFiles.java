@@ -9,7 +9,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
-import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 
 /**

@@ -19,7 +19,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
 import tessera.core.output.CommitCheck.Progress;
-import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Failure;
 import tessera.protocol.Volumes;

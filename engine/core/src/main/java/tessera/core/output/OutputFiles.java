@@ -4,17 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.core.spi.FileStore;
 
@@ -24,7 +21,7 @@ import tessera.core.spi.FileStore;
  * to parts, markers and checksums. It is never a directory. Methods block.
  */
 public final class OutputFiles {
-  static final String SUCCESS = "_SUCCESS";
+  static final String SUCCESS = Marker.NAME;
 
   private static final Pattern STANDARD_NAME =
       Pattern.compile(
@@ -36,79 +33,6 @@ public final class OutputFiles {
   private static final int MAX_READ_BYTES = 64 << 20;
 
   private OutputFiles() {}
-
-  /**
-   * The content of {@code _SUCCESS}. None of these names has a character that JSON must escape.
-   *
-   * @param bytes the length of each file
-   * @param checksums the CRC-32C of each file in hexadecimal, or {@link #UNKNOWN}
-   */
-  record Marker(
-      String job, long claim, List<String> files, List<Long> bytes, List<String> checksums) {
-    static final String UNKNOWN = "-";
-
-    /** A marker need not list its files, their lengths or their checksums. */
-    private static final Pattern JSON =
-        Pattern.compile(
-            "\\{\"job\":\"([^\"]*)\",\"claim\":\"([0-9a-f]{1,16})\"(?:,\"files\":\\[([^]]*)])?"
-                + "(?:,\"bytes\":\\[([0-9,]*)])?(?:,\"crc32c\":\\[([^]]*)])?}\n");
-
-    /** Empty if another program wrote it. */
-    static Optional<Marker> parse(String text) {
-      Matcher json = JSON.matcher(text);
-      if (!json.matches()) {
-        return Optional.empty();
-      }
-      return Optional.of(
-          new Marker(
-              json.group(1),
-              Long.parseUnsignedLong(json.group(2), 16),
-              elements(json, 3).toList(),
-              elements(json, 4).map(Long::valueOf).toList(),
-              elements(json, 5).toList()));
-    }
-
-    private static Stream<String> elements(Matcher json, int group) {
-      return Stream.ofNullable(json.group(group))
-          .flatMap(list -> Arrays.stream(list.split("[\",]+")))
-          .filter(element -> !element.isEmpty());
-    }
-
-    Map<String, Long> lengths() {
-      Map<String, Long> lengths = new TreeMap<>();
-      for (int i = 0; i < Math.min(files.size(), bytes.size()); i++) {
-        lengths.put(files.get(i), bytes.get(i));
-      }
-      return lengths;
-    }
-
-    /** Says which file is missing from these entries, or has another length. */
-    Optional<String> firstDamage(List<FileStore.Entry> present) {
-      Map<String, Long> lengths = lengthsOf(present);
-      for (int i = 0; i < files.size(); i++) {
-        Long found = lengths.get(files.get(i));
-        if (found == null) {
-          return Optional.of(files.get(i) + " has been removed");
-        } else if (i < bytes.size() && !found.equals(bytes.get(i))) {
-          return Optional.of(
-              "%s has %d bytes, but was written with %d"
-                  .formatted(files.get(i), found, bytes.get(i)));
-        }
-      }
-      return Optional.empty();
-    }
-
-    byte[] encode() {
-      return "{\"job\":\"%s\",\"claim\":\"%x\",\"files\":[%s],\"bytes\":%s,\"crc32c\":[%s]}\n"
-          .formatted(
-              job, claim, quoted(files), bytes.toString().replace(" ", ""), quoted(checksums))
-          .getBytes(UTF_8);
-    }
-
-    private static String quoted(List<String> texts) {
-      return texts.stream().map(text -> '"' + text + '"').collect(Collectors.joining(","));
-    }
-  }
 
   static Map<String, Long> lengthsOf(List<FileStore.Entry> entries) {
     return entries.stream()
@@ -140,7 +64,7 @@ public final class OutputFiles {
   public static String identify(FileStore files, String directory) throws IOException {
     Optional<Marker> marker = markerOf(files, directory);
     if (marker.isPresent()) {
-      return "claim " + Long.toHexString(marker.get().claim);
+      return "claim " + Long.toHexString(marker.get().claim());
     }
     List<String> versions =
         files.list(directory).stream()
@@ -156,7 +80,7 @@ public final class OutputFiles {
   }
 
   static Predicate<FileStore.Entry> beside(Optional<Marker> present) {
-    Set<String> listed = present.map(marker -> Set.copyOf(marker.files)).orElse(Set.of());
+    Set<String> listed = present.map(marker -> Set.copyOf(marker.files())).orElse(Set.of());
     return entry -> {
       Matcher checksum = CHECKSUM.matcher(entry.name());
       String name = checksum.matches() ? checksum.group(1) : entry.name();

@@ -16,7 +16,6 @@ import java.util.TreeSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.api.BadInputException;
-import tessera.core.output.OutputFiles.Marker;
 import tessera.core.spi.FileStore;
 import tessera.protocol.encoding.Bytes;
 

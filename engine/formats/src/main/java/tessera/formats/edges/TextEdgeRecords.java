@@ -92,6 +92,7 @@ final class TextEdgeRecords extends EdgeRecords {
     byte first = ids.missing[record] ? 0 : batch.bytes()[ids.starts[record]];
     return (first == '[' || first == '{')
         && !rules.isEarlier()
+        && !split.hasStatedDialect()
         && (!isTyped || joined != null)
         && LIST.matcher(textOf(batch, record, 1)).matches();
   }

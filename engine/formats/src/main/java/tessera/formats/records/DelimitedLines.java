@@ -39,7 +39,7 @@ final class DelimitedLines implements LineParser {
     boolean tabsWereBound = splitting == Splitting.TABS_IF_ANY && content.choosesColumns();
     usualFields = tabsWereBound ? dialect.firstLine().map(Dialect.Shape::fields).orElse(0) : 0;
     comment = dialect.comment();
-    hasMarkers = content.hasMarkers();
+    hasMarkers = content.hasMarkers() && !dialect.isStated();
     this.selection = selection;
     this.splitting = splitting;
     trim = dialect.padded() && !content.keepsSpaces();
@@ -52,6 +52,7 @@ final class DelimitedLines implements LineParser {
     this.sink = sink;
     columns = selection.columns().stream().mapToInt(Integer::intValue).toArray();
     batch = new RecordBatch(Collections.nCopies(columns.length, ValueType.TEXT), log, sink);
+    batch.keepsMarks = !hasMarkers;
   }
 
   @Override

@@ -71,13 +71,6 @@ final class HeaderFiles {
             .withSyntax(
                 new FileInput.Syntax(
                     syntax.separator(), syntax.comment(), line, syntax.listSeparator()));
-    return new Split(
-        split.location(),
-        split.start(),
-        split.end(),
-        split.bytes(),
-        split.version(),
-        split.hosts(),
-        settings);
+    return split.withSettings(settings);
   }
 }

@@ -21,6 +21,7 @@ import tessera.formats.compression.Compression;
  */
 public final class OpenSplit implements Closeable {
   static final int HEAD_BYTES = 1 << 15;
+  private static final int VERIFIED_BYTES = 1 << 20;
 
   public final Split split;
   public final long fileBytes;
@@ -32,6 +33,11 @@ public final class OpenSplit implements Closeable {
   private final FileStore.Reader reader;
   private final CRC32C checksum = new CRC32C();
   private final boolean summed;
+
+  /** Of the file's first bytes, as far as they have been read, if its manifest has a checksum. */
+  private final CRC32C ofPrefix = new CRC32C();
+
+  private long prefixBytes;
   private @Nullable IOException storeFailure;
 
   /** The start of the file, which is looked at several times. Each read may be a round trip. */
@@ -58,6 +64,41 @@ public final class OpenSplit implements Closeable {
   public void verify(long start, long end) throws IOException {
     if (summed && !rules.isFirst()) {
       HadoopChecksums.verify(this, start, end);
+    }
+  }
+
+  /** A pass over the split's records. */
+  interface Pass {
+    void run() throws IOException;
+  }
+
+  /**
+   * Makes the pass, and throws if the file lacks the checksum that its manifest states. That falls
+   * to a file's first split, and to any that finds bad input, since damage would be its cause.
+   */
+  void verifying(Pass pass) throws IOException {
+    try {
+      pass.run();
+    } catch (BadInputException e) {
+      verifyWhole();
+      throw e;
+    }
+    if (split.start() == 0) {
+      verifyWhole();
+    }
+  }
+
+  /** Reads only what follows the bytes that have been read from the file's start. */
+  private void verifyWhole() throws IOException {
+    if (split.checksum().isPresent()) {
+      Bytes rest = peekFrom(prefixBytes);
+      byte[] buffer = new byte[(int) Math.min(VERIFIED_BYTES, fileBytes - prefixBytes)];
+      while (prefixBytes < fileBytes) {
+        var _ = rest.read(buffer, 0, buffer.length);
+      }
+      if ((int) ofPrefix.getValue() != split.checksum().get()) {
+        throw Manifests.changed(split.location());
+      }
     }
   }
 
@@ -158,6 +199,13 @@ public final class OpenSplit implements Closeable {
         throw e;
       }
       checksum.update(into, offset, counts ? wanted : 0);
+      if (split.checksum().isPresent()
+          && position <= prefixBytes
+          && prefixBytes < position + wanted) {
+        int known = (int) (prefixBytes - position);
+        ofPrefix.update(into, offset + known, wanted - known);
+        prefixBytes = position + wanted;
+      }
       position += wanted;
       return wanted;
     }

@@ -188,6 +188,9 @@ public final class RecordBatch {
   /** Whether each record is an element of a row's list. See {@link RecordSink#explodesLists}. */
   public boolean exploded;
 
+  /** Whether a byte-order mark at the start of a line is part of its first field. */
+  boolean keepsMarks;
+
   private boolean parquet;
   private int fieldsOfFirst;
   private boolean printable;
@@ -391,6 +394,7 @@ public final class RecordBatch {
     fieldsOfFirst = count == 0 ? fields.count : fieldsOfFirst;
     notePrintable(fields.printable);
     if (!fields.printable
+        && !keepsMarks
         && TextWindow.isByteOrderMark(bytes, start)
         && sink.content().hasMarkers()) {
       for (Column column : columns) {

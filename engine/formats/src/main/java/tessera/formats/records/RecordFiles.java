@@ -101,8 +101,7 @@ public record RecordFiles(FileStore files) {
     int checksum;
     Optional<OpenSplit> pinned = openVersion(split);
     try (OpenSplit input = pinned.isPresent() ? pinned.get() : open(split)) {
-      RecordFormat format = FormatDetection.of(input);
-      format.read(input, sink, log);
+      input.verifying(() -> FormatDetection.of(input).read(input, sink, log));
       checksum = input.checksum();
     } catch (IOException | BadInputException e) {
       // A file that is being rewritten looks malformed, but that is not the cause.
@@ -115,6 +114,15 @@ public record RecordFiles(FileStore files) {
       unchanged(split);
     }
     return new Result(log.result(), checksum);
+  }
+
+  /** For a file that is read in another way: checks any checksum that its manifest states. */
+  public void verify(Split split) throws IOException {
+    if (split.checksum().isPresent()) {
+      try (OpenSplit input = open(split)) {
+        input.verifying(() -> {});
+      }
+    }
   }
 
   /**

@@ -12,6 +12,7 @@ import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.input.TablePart;
 import tessera.core.job.Glob;
+import tessera.core.output.Marker;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.FileStore.Block;
 import tessera.core.spi.FileStore.Entry;
@@ -19,7 +20,7 @@ import tessera.formats.compression.Compression;
 
 /**
  * Lists one input's files and cuts them into even ranges of bytes, none of which crosses a block.
- * It opens no file, unless one may have been cut short.
+ * It opens no file but a manifest, unless one may have been cut short.
  */
 final class Splitter {
   /** About how many bytes of text one byte of a compressed or Parquet file stands for. */
@@ -32,6 +33,7 @@ final class Splitter {
   private final FileInput settings;
   private final long targetBytes;
   private final TableFormats tables;
+  private final Manifests manifests;
   private final List<Split> splits = new ArrayList<>();
   private final DistinctFiles added;
   private final ParquetStubs stubs = new ParquetStubs();
@@ -40,6 +42,9 @@ final class Splitter {
 
   /** That of the file which is being added. */
   private Optional<TablePart> part = Optional.empty();
+
+  /** What a manifest says of that file. */
+  private Optional<Marker.Part> listed = Optional.empty();
 
   private boolean hasHiddenDirectory;
 
@@ -50,6 +55,7 @@ final class Splitter {
     this.targetBytes = targetBytes;
     settings = input.withLocations(List.of());
     tables = new TableFormats(files);
+    manifests = new Manifests(files);
     added = new DistinctFiles(files);
   }
 
@@ -57,9 +63,14 @@ final class Splitter {
     boolean hasDirectory = false;
     for (String location : input.locations()) {
       List<Entry> matches =
-          files.rules().isFirst()
-              ? Glob.expand(files, location)
-              : Glob.expand(files, location, tables::refuseIfUncommitted);
+          Glob.expand(
+              files,
+              location,
+              (directory, children) -> {
+                tables.refuseIfUncommitted(directory, children);
+                manifests.searching(directory, children);
+              });
+      manifests.requireWhole(location);
       // A glob may match thousands of files, so their blocks are asked for by directory.
       Map<String, Map<String, List<Block>>> blocksByPlace = new HashMap<>();
       for (Entry match : matches) {
@@ -141,6 +152,7 @@ final class Splitter {
     Map<String, List<Block>> blocks = files.blocks(directory);
     List<Entry> children = files.list(directory);
     tables.refuseIfRoot(directory, children);
+    manifests.requireWhole(directory, children);
     for (Entry child : children) {
       if (Glob.isHidden(child.name()) || isSkipped(child)) {
         hasHiddenDirectory |= child.directory();
@@ -173,6 +185,7 @@ final class Splitter {
     String resolved = files.resolveLinks(file.location());
     added.add(file, resolved);
     stubs.add(file);
+    listed = part.isEmpty() ? manifests.partOf(file) : Optional.empty();
     if (file.name().endsWith("._COPYING_") && !files.rules().isEarlier()) {
       throw new BadInputException(
           file.location()
@@ -237,8 +250,20 @@ final class Splitter {
   private void add(Entry file, long start, long end, int expansion, List<String> hosts) {
     if (end > start) {
       long bytes = (end - start) * expansion;
+      Split split =
+          new Split(file.location(), start, end, bytes, file.version(), hosts, settings, part)
+              .withChecksum(listed.flatMap(Marker.Part::checksum));
+      // A job may have written lines of CSV as single fields, which only its user knows.
+      boolean overridden =
+          settings.csv()
+              || !settings.syntax().separator().isEmpty()
+              || !settings.syntax().comment().isEmpty();
       splits.add(
-          new Split(file.location(), start, end, bytes, file.version(), hosts, settings, part));
+          listed
+              .flatMap(Marker.Part::dialect)
+              .filter(_ -> !overridden)
+              .map(split::withDialect)
+              .orElse(split));
     }
   }
 }

@@ -129,7 +129,7 @@ final class TableFormats {
         }
       }
     }
-    for (Optional<Entry> marker : files.askEach(markers, this::findIfAllowed)) {
+    for (Optional<Entry> marker : files.askEach(markers, each -> findIfAllowed(files, each))) {
       try {
         if (marker.isPresent()) {
           refuseIfMarker(parentOf(marker.get().location()).orElseThrow(), marker.get());
@@ -140,7 +140,7 @@ final class TableFormats {
     }
   }
 
-  private Optional<Entry> findIfAllowed(String location) throws IOException {
+  static Optional<Entry> findIfAllowed(FileStore files, String location) throws IOException {
     try {
       return files.describe(location);
     } catch (AccessDeniedException _) {

@@ -25,6 +25,8 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
   private static final Pattern NAMED_JSON =
       Pattern.compile("(?is).*\\.(json|jsonl|ndjson)(\\.[a-z0-9]+)?");
   private static final Pattern JSON_OBJECT = Pattern.compile("\\s*\\{\\s*\"[^\"]*\"\\s*:");
+  private static final Pattern JSON_LINE =
+      Pattern.compile(JSON_OBJECT.pattern() + "[^\t\n]*+((?<=})\n|$)");
   private static final Pattern COMMENT_SIGN = Pattern.compile("\"([%#;!]|/(?=/))");
   private static final Pattern NULL_MARKER = Pattern.compile("\\\\N(\\W|\\\\x01)");
   private static final int PLAIN_SAMPLE_BYTES = 1 << 15;
@@ -79,8 +81,12 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       return new Reading(InputKind.LINES, words('#'));
     } else if (input.rules.isEarlier()) {
       dialect = EarlierDialect.of(this);
-    } else if (bound.isPresent() && bound.get().firstLine().isEmpty()) {
-      dialect = bound.get();
+    } else if (input.split.hasStatedDialect()) {
+      // A job may have written each line as one field.
+      if (JSON_LINE.matcher(input.head(compression)).lookingAt()) {
+        return new Reading(InputKind.JSON, words('%'));
+      }
+      dialect = bound.orElseThrow();
     } else {
       String head = input.head(compression);
       Optional<InputKind> other = selfDescribing(input, head);
@@ -108,7 +114,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       throws IOException {
     Split split = input.split;
     Dialect dialect = reading.dialect;
-    long first = byteOrderMark ? TextWindow.BYTE_ORDER_MARK_BYTES : 0;
+    long first = byteOrderMark && !dialect.isStated() ? TextWindow.BYTE_ORDER_MARK_BYTES : 0;
     HeaderLine header = HeaderLine.NONE;
     if (split.start() == 0
         || HeaderLine.mayExist(reading.kind, dialect, split.settings(), sink.content())) {
@@ -142,7 +148,9 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     try (InputStream text = compression.decompress(input.bytesFrom(0))) {
       TextWindow window = new TextWindow(text, 0, Long.MAX_VALUE);
       checkEnd(window, input, reading.kind, sink);
-      window.skipByteOrderMark();
+      if (!reading.dialect.isStated()) {
+        window.skipByteOrderMark();
+      }
       HeaderLine header = HeaderLine.read(window, reading.kind, reading.dialect, input, sink);
       readRecords(window, reading, header, input, sink, log);
     } catch (IOException e) {

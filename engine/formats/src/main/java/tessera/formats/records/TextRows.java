@@ -3,6 +3,7 @@ package tessera.formats.records;
 import java.io.IOException;
 import java.util.List;
 import tessera.core.input.Dialect;
+import tessera.core.input.Dialect.Splitting;
 
 /**
  * Reads lines that hold a key and then any number of values, as exploded rows of two columns. It
@@ -18,6 +19,10 @@ final class TextRows {
   private final boolean tabSeparated;
   private final boolean unquotes;
   private final boolean allQuoted;
+
+  /** Only their writer can say that ids in rows have spaces. */
+  private final Splitting stated;
+
   private final RecordSink sink;
   private final BadRecordLog log;
   private final RecordBatch batch;
@@ -32,6 +37,9 @@ final class TextRows {
   /** See {@link FieldRanges#printable}. It is of the current line, so far. */
   private boolean printable;
 
+  /** Whether a space ends a field of the current line. */
+  private boolean spacesSeparate = true;
+
   TextRows(
       TextWindow window,
       Dialect dialect,
@@ -41,7 +49,8 @@ final class TextRows {
       BadRecordLog log) {
     comment = dialect.comment();
     separator = (char) dialect.separator();
-    hasMarkers = sink.content().hasMarkers();
+    hasMarkers = sink.content().hasMarkers() && !dialect.isStated();
+    stated = dialect.isStated() ? dialect.splitting() : Splitting.BLANKS;
     this.tabSeparated = tabSeparated;
     this.window = window;
     this.log = log;
@@ -57,8 +66,8 @@ final class TextRows {
   void read(long end) throws IOException {
     LineParser general = (_, start, limit, _) -> readWholeLines(start, limit);
     LineParser wholeLines =
-        separator == ' ' || separator == '\t'
-            ? sink.inFrontOf(general, Dialect.Splitting.BLANKS, comment)
+        (separator == ' ' || separator == '\t') && stated != Splitting.TABS_IF_ANY
+            ? sink.inFrontOf(general, stated, comment)
             : general;
     while (window.position() < end && hasText()) {
       batch.borrow(window.buffer);
@@ -107,6 +116,7 @@ final class TextRows {
   private void readLine(long position) throws IOException {
     keyStart = keyEnd;
     skipByteOrderMark();
+    spacesSeparate = stated == Splitting.BLANKS || (stated == Splitting.TABS_IF_ANY && !hasTab());
     long firstField = window.position();
     printable = separator == ' ' || separator == '\t';
     boolean keyIsMissing =
@@ -199,6 +209,17 @@ final class TextRows {
     return true;
   }
 
+  /** Of the line at the cursor. If it has any, one ends its first field. */
+  private boolean hasTab() throws IOException {
+    int end;
+    while ((end = endOfTsvField()) == window.filled) {
+      if (!extend()) {
+        return false;
+      }
+    }
+    return window.buffer[end] == '\t';
+  }
+
   private int endOfTsvField() {
     int end = window.cursor;
     while (end < window.filled && window.buffer[end] != '\t' && window.buffer[end] != '\n') {
@@ -248,7 +269,7 @@ final class TextRows {
           printable
               ? ByteSearch.indexOfBelowOrHigh(text, end, ' ' + 1)
               : ByteSearch.indexOfSpaceOrControl(text, end);
-      if (text[end] == ' ' || text[end] == '\n' || text[end] == '\t') {
+      if ((text[end] == ' ' && spacesSeparate) || text[end] == '\n' || text[end] == '\t') {
         return Math.min(end, window.filled);
       }
       printable &= text[end] == '\r' && text[end + 1] == '\n';

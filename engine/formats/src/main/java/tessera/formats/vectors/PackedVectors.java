@@ -135,6 +135,8 @@ record PackedVectors(FileStore store, PointFile file, int dimensions) {
             header.bytes(),
             List.of(),
             header.byColumn(),
+            Optional.empty(),
+            Optional.empty(),
             Optional.empty());
     PointFiles one = PointFiles.of(matrix, header.columns(), Optional.empty());
     long expected =

@@ -85,25 +85,27 @@ final class PartitionReader {
   }
 
   private BadRecords read(PointFile file, long from, long to, VectorSink sink) throws IOException {
+    // Many runs may lie in one file, and its checksum falls to the first.
+    Split split = file.splitIn(points.files()).withChecksum(file.checksum().filter(_ -> from == 0));
+    RecordFiles files = new RecordFiles(store);
     if (file.encoding().isPacked()) {
+      files.verify(split);
       String first = input.files().getFirst().entry().name();
       return new PackedVectors(store, file, input.dimensions())
           .read(from, to, points.files().maxBadRecords() > 0, first, checksum, thread, sink);
     }
-    RecordFiles files = new RecordFiles(store);
-    Split split = file.splitIn(points.files());
-    Optional<RecordVectors.Start> start = RecordVectors.startOf(files, file, points.files());
-    if (start.isEmpty()) {
+    Optional<VectorLayout> layout = VectorLayout.of(files, file, points.files());
+    if (layout.isEmpty()) {
       return BadRecords.NONE;
     }
     boolean textIds = input.idType().equals(Optional.of(ValueType.TEXT));
     Output.Format format = store.rules().isEarlier() ? Output.Format.BINARY : points.outputFormat();
     RecordFiles.Result read =
         files.read(
-            split,
+            layout.get().applyTo(split),
             new RecordVectors(
                 format,
-                start.get(),
+                layout.get(),
                 input.dimensions(),
                 textIds,
                 new RecordSink.RowRange(from, to),

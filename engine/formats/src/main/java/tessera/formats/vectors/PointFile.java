@@ -3,6 +3,7 @@ package tessera.formats.vectors;
 import java.util.List;
 import java.util.Optional;
 import tessera.api.FileInput;
+import tessera.core.input.Dialect;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.protocol.Since;
@@ -19,6 +20,8 @@ import tessera.protocol.Since;
  *     on
  * @param piece present if its vectors were counted by reading them. The count is then of the good
  *     ones
+ * @param dialect as a manifest states it
+ * @param checksum as a manifest states it
  */
 public record PointFile(
     FileStore.Entry entry,
@@ -27,7 +30,9 @@ public record PointFile(
     long headerBytes,
     List<Integer> columns,
     @Since(9) boolean byColumn,
-    @Since(9) Optional<Piece> piece) {
+    @Since(9) Optional<Piece> piece,
+    @Since(11) Optional<Dialect> dialect,
+    @Since(11) Optional<Integer> checksum) {
 
   /**
    * A range of a file: of its vectors if they are packed, and otherwise of its bytes.
@@ -89,11 +94,58 @@ public record PointFile(
       long count,
       long headerBytes,
       List<Integer> columns) {
-    this(entry, encoding, count, headerBytes, columns, false, Optional.empty());
+    this(
+        entry,
+        encoding,
+        count,
+        headerBytes,
+        columns,
+        false,
+        Optional.empty(),
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  /** A file of which nothing is known but its last block. */
+  static PointFile endingIn(Split block) {
+    var entry = new FileStore.Entry(block.location(), false, block.end(), block.version());
+    return new PointFile(
+        entry,
+        Encoding.RECORDS,
+        0,
+        0,
+        List.of(),
+        false,
+        Optional.empty(),
+        block.dialect(),
+        block.checksum());
+  }
+
+  /** With what a manifest states of the other, which is the same file. */
+  PointFile listedAs(PointFile other) {
+    return new PointFile(
+        entry,
+        encoding,
+        count,
+        headerBytes,
+        columns,
+        byColumn,
+        piece,
+        other.dialect,
+        other.checksum);
   }
 
   PointFile withPiece(Piece range, long good) {
-    return new PointFile(entry, encoding, good, headerBytes, columns, byColumn, Optional.of(range));
+    return new PointFile(
+        entry,
+        encoding,
+        good,
+        headerBytes,
+        columns,
+        byColumn,
+        Optional.of(range),
+        dialect,
+        checksum);
   }
 
   String location() {
@@ -106,15 +158,20 @@ public record PointFile(
 
   /** The records of this file or piece, to be read with an input's settings. */
   Split splitIn(FileInput input) {
-    long start = piece.map(Piece::start).orElse(0L);
-    long end = piece.map(Piece::end).orElse(entry.bytes());
-    return new Split(
-        location(),
-        start,
-        end,
-        end - start,
-        entry.version(),
-        List.of(),
-        input.withLocations(List.of()));
+    return splitIn(
+        input, piece.map(Piece::start).orElse(0L), piece.map(Piece::end).orElse(entry.bytes()));
+  }
+
+  /** Those of the whole file. */
+  Split wholeIn(FileInput input) {
+    return splitIn(input, 0, entry.bytes());
+  }
+
+  private Split splitIn(FileInput input, long start, long end) {
+    FileInput settings = input.withLocations(List.of());
+    Split split =
+        new Split(location(), start, end, end - start, entry.version(), List.of(), settings)
+            .withChecksum(checksum);
+    return dialect.map(split::withDialect).orElse(split);
   }
 }

@@ -57,11 +57,11 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
   void requireSameFiles(FileStore store, Points points) throws IOException {
     Map<String, String> versions = new TreeMap<>();
     files.forEach(file -> versions.put(file.location(), file.entry().version()));
-    for (FileStore.Entry now : filesOf(blocks(store, points))) {
+    for (PointFile now : filesOf(blocks(store, points))) {
       String version = versions.remove(now.location());
       if (version == null
           ? new PointSurvey(store, points, _ -> {}).hasVectors(now, dimensions)
-          : !version.equals(now.version())) {
+          : !version.equals(now.entry().version())) {
         throw Scan.changed(now.location());
       }
     }
@@ -70,14 +70,9 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
     }
   }
 
-  static Collection<FileStore.Entry> filesOf(List<Split> blocks) {
-    Map<String, FileStore.Entry> byLocation = new LinkedHashMap<>();
-    // A file's last block ends where the file does.
-    for (Split block : blocks) {
-      byLocation.put(
-          block.location(),
-          new FileStore.Entry(block.location(), false, block.end(), block.version()));
-    }
+  static Collection<PointFile> filesOf(List<Split> blocks) {
+    Map<String, PointFile> byLocation = new LinkedHashMap<>();
+    blocks.forEach(block -> byLocation.put(block.location(), PointFile.endingIn(block)));
     return byLocation.values();
   }
 

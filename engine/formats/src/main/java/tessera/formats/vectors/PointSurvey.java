@@ -67,8 +67,8 @@ final class PointSurvey {
     List<PointFile> all = new ArrayList<>();
     PointFiles first = null;
     Optional<ValueType> idType = Optional.empty();
-    for (FileStore.Entry entry : PointFiles.filesOf(blocks)) {
-      Optional<PointFiles> found = describe(entry, first == null ? 0 : first.dimensions());
+    for (PointFile file : PointFiles.filesOf(blocks)) {
+      Optional<PointFiles> found = describe(file, first == null ? 0 : first.dimensions());
       if (found.isEmpty()) {
         continue;
       }
@@ -82,7 +82,7 @@ final class PointSurvey {
         throw new BadInputException(first.describeFirst() + ", but " + one.describeFirst());
       }
       idType = widened;
-      all.addAll(one.files());
+      one.files().forEach(each -> all.add(each.listedAs(file)));
     }
     if (first == null) {
       throw new BadInputException(points.location() + ": holds no vectors");
@@ -94,7 +94,7 @@ final class PointSurvey {
     return new PointFiles(first.dimensions(), idType, all);
   }
 
-  boolean hasVectors(FileStore.Entry file, int dimensions) throws IOException {
+  boolean hasVectors(PointFile file, int dimensions) throws IOException {
     return describe(file, dimensions).isPresent();
   }
 
@@ -106,7 +106,7 @@ final class PointSurvey {
         store.describe(split.location()).orElseThrow(() -> Scan.missing(split.location()));
     return PackedVectors.describe(store, file, 0).isPresent()
         ? InputKind.BINARY_VECTORS
-        : RecordVectors.kindOf(records, split);
+        : VectorLayout.kindOf(records, split);
   }
 
   /** A type that holds the ids of both. */
@@ -124,18 +124,19 @@ final class PointSurvey {
    * Empty if it has no vectors. The dimensions are those of the files before it, or 0 if there are
    * none.
    */
-  private Optional<PointFiles> describe(FileStore.Entry file, int dimensions) throws IOException {
+  private Optional<PointFiles> describe(PointFile listed, int dimensions) throws IOException {
+    FileStore.Entry file = listed.entry();
     Optional<PointFiles> packed = PackedVectors.describe(store, file, dimensions);
     if (packed.isPresent()) {
       return packed.filter(one -> one.count() > 0);
     }
     Optional<Footer> footer = records.footer(PointFile.wholeOf(file));
-    Optional<RecordVectors.Described> found = RecordVectors.describe(records, file, points.files());
+    Optional<VectorLayout.Described> found = VectorLayout.describe(records, listed, points.files());
     if (found.isEmpty()) {
       return Optional.empty();
     }
     Schema schema = found.get().schema();
-    VectorColumns columns = found.get().start().columns();
+    VectorColumns columns = found.get().layout().columns();
     if (dimensions == 0) {
       notes.accept("Loading %s: %s".formatted(file.location(), columns.describe(schema)));
     }
@@ -163,7 +164,7 @@ final class PointSurvey {
     } else if (lists && mean == Math.rint(mean) && points.files().maxBadRecords() == 0) {
       length = (long) mean;
     } else {
-      length = dimensions > 0 ? dimensions : commonestLength(vectors, found.get().start());
+      length = dimensions > 0 ? dimensions : commonestLength(listed, found.get().layout());
     }
     return Optional.of(PointFiles.of(vectors, length, idType));
   }
@@ -191,13 +192,13 @@ final class PointSurvey {
 
   private List<String> orderOf(List<String> own) throws IOException {
     for (Points other : earlierInputs) {
-      for (FileStore.Entry file : PointFiles.filesOf(PointFiles.blocks(store, other))) {
-        if (PackedVectors.describe(store, file, 0).isPresent()) {
+      for (PointFile file : PointFiles.filesOf(PointFiles.blocks(store, other))) {
+        if (PackedVectors.describe(store, file.entry(), 0).isPresent()) {
           break;
         }
         Optional<Set<String>> theirs =
-            RecordVectors.describe(records, file, other.files())
-                .map(found -> found.start().columns().dimensionsIn(found.schema()).keySet());
+            VectorLayout.describe(records, file, other.files())
+                .map(found -> found.layout().columns().dimensionsIn(found.schema()).keySet());
         if (theirs.equals(Optional.of(Set.copyOf(own)))) {
           return List.copyOf(theirs.get());
         } else if (theirs.isPresent()) {
@@ -208,7 +209,7 @@ final class PointSurvey {
     return own;
   }
 
-  private int commonestLength(PointFile file, RecordVectors.Start start) throws IOException {
+  private int commonestLength(PointFile file, VectorLayout layout) throws IOException {
     Map<Integer, Integer> counts = new LinkedHashMap<>();
     VectorSink count =
         (vector, number, _, _) -> {
@@ -219,8 +220,8 @@ final class PointSurvey {
         };
     RecordSink.RowRange all = new RecordSink.RowRange(0, Long.MAX_VALUE);
     records.sample(
-        List.of(file.splitIn(points.files())),
-        new RecordVectors(Output.Format.BINARY, start, 0, true, all, () -> {}, count));
+        List.of(layout.applyTo(file.splitIn(points.files()))),
+        new RecordVectors(Output.Format.BINARY, layout, 0, true, all, () -> {}, count));
     return counts.entrySet().stream()
         .max(Map.Entry.comparingByValue())
         .map(Map.Entry::getKey)

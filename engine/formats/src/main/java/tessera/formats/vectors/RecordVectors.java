@@ -2,23 +2,16 @@ package tessera.formats.vectors;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
-import tessera.api.FileInput;
 import tessera.api.Output;
-import tessera.core.input.Split;
-import tessera.core.spi.FileStore;
+import tessera.core.input.Dialect.Splitting;
 import tessera.formats.records.Content;
-import tessera.formats.records.InputKind;
+import tessera.formats.records.LineParser;
 import tessera.formats.records.OutputLimits;
 import tessera.formats.records.RecordBatch;
-import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
@@ -26,17 +19,10 @@ import tessera.formats.records.ValueType;
 
 /** Takes the vectors out of the records of one split, in any {@link VectorColumns}. */
 final class RecordVectors implements RecordSink {
-  private static final Content TEXT = Content.of(Content.Kind.VECTORS, 2);
   private static final Pattern BETWEEN_ELEMENTS = Pattern.compile("[\\s,]+");
 
-  /** What the start of a file shows. */
-  record Start(VectorColumns columns, int fields) {}
-
-  /** The same, with its columns and their types. */
-  record Described(Schema schema, Start start) {}
-
   private final Output.Format outputFormat;
-  private final Start start;
+  private final VectorLayout layout;
   private final VectorColumns columns;
   private final int first;
   private final boolean textIds;
@@ -52,109 +38,42 @@ final class RecordVectors implements RecordSink {
   /** With 0 dimensions, vectors of any length are handed over. */
   RecordVectors(
       Output.Format outputFormat,
-      Start start,
+      VectorLayout layout,
       int dimensions,
       boolean textIds,
       RowRange rows,
       Runnable beforeBatch,
       VectorSink sink) {
     this.outputFormat = outputFormat;
-    this.start = start;
+    this.layout = layout;
     this.textIds = textIds;
     this.rows = rows;
     this.beforeBatch = beforeBatch;
     this.sink = sink;
-    columns = start.columns;
+    columns = layout.columns();
     first = columns.id().isPresent() ? 1 : 0;
     vector = new float[dimensions];
     anyLength = dimensions == 0;
   }
 
-  /** What the start of a file shows, unless it has no records. */
-  static Optional<Start> startOf(RecordFiles files, PointFile file, FileInput input)
-      throws IOException {
-    return file.encoding() == PointFile.Encoding.PARQUET
-        ? Optional.of(new Start(VectorColumns.ofList(file.columns()), 0))
-        : describe(files, file.entry(), input)
-            .map(Described::start)
-            .map(
-                start ->
-                    file.columns().isEmpty()
-                        ? start
-                        : new Start(
-                            new VectorColumns(
-                                start.columns.id(), start.columns.shape(), file.columns()),
-                            start.fields));
-  }
-
-  /** Looks at the columns of a file, unless it has no records. */
-  static Optional<Described> describe(RecordFiles files, FileStore.Entry file, FileInput input)
-      throws IOException {
-    Split split = new PointFile(file, PointFile.Encoding.RECORDS, 0, 0, List.of()).splitIn(input);
-    Probe probe = new Probe();
-    // The first look tells how many fields a line has, and the second what they hold.
-    files.sample(List.of(split), probe);
-    if (probe.schema != null && !probe.schema.isTyped() && probe.width > 1) {
-      files.sample(List.of(split), probe);
-    }
-    Schema schema = probe.schema;
-    if (schema == null || (!schema.isTyped() && probe.lines.isEmpty())) {
-      return Optional.empty();
-    }
-    List<String> first = schema.isTyped() ? List.of() : probe.lines.getFirst();
-    VectorColumns columns = VectorColumns.choose(schema, input.columns(), first);
-    if (!schema.isTyped() && !schema.hasNames()) {
-      if (input.columns().isEmpty()) {
-        RowNumbers.refuse(schema.location(), probe.lines);
-      }
-      NumberedHeader.refuse(schema.location(), columns, probe.lines);
-    }
-    return Optional.of(new Described(schema, new Start(columns, probe.width)));
-  }
-
-  /** How a file of records would be read. */
-  static InputKind kindOf(RecordFiles files, Split split) throws IOException {
-    return files.kindOf(split, new Probe());
-  }
-
-  private static final class Probe implements RecordSink {
-    @Nullable Schema schema;
-    int width = 1;
-    List<List<String>> lines = List.of();
-
-    @Override
-    public Content content() {
-      return TEXT;
-    }
-
-    @Override
-    public Selection select(Schema found) {
-      schema = found;
-      if (found.isTyped()) {
-        throw new EndOfSample();
-      }
-      return new Selection(
-          IntStream.range(0, width).boxed().toList(), 0, 1, Integer.MAX_VALUE, "a vector");
-    }
-
-    @Override
-    public void accept(RecordBatch batch) {
-      lines =
-          IntStream.range(0, Math.min(batch.count(), NumberedHeader.SAMPLED_LINES))
-              .mapToObj(record -> fieldsOf(batch, record))
-              .toList();
-      width = batch.fieldsOfFirst();
-      throw new EndOfSample();
-    }
-
-    private List<String> fieldsOf(RecordBatch batch, int record) {
-      return IntStream.range(0, width).mapToObj(column -> textOf(batch, column, record)).toList();
-    }
+  @Override
+  public Content content() {
+    return VectorLayout.CONTENT;
   }
 
   @Override
-  public Content content() {
-    return TEXT;
+  public List<String> optionalColumns(Schema.Format format) {
+    return layout.lateColumns();
+  }
+
+  @Override
+  public boolean isComment(byte[] text, int start, int end) {
+    return !layout.isVector(new String(text, start, end - start, ISO_8859_1));
+  }
+
+  @Override
+  public LineParser inFrontOf(LineParser general, Splitting splitting, int comment) {
+    return VectorLayout.parserOf(layout.lines(), general);
   }
 
   @Override
@@ -164,7 +83,7 @@ final class RecordVectors implements RecordSink {
 
   @Override
   public Selection select(Schema schema) {
-    int fields = schema.hasNames() ? schema.fields().size() : start.fields;
+    int fields = schema.hasNames() ? schema.fields().size() : layout.fields();
     return new Selection(
         columns.all(),
         textIds ? first : 0,
@@ -242,25 +161,32 @@ final class RecordVectors implements RecordSink {
   private void readWide(RecordBatch batch, int record) {
     requireLength(columns.elements().size());
     for (int i = 0; i < vector.length; i++) {
-      vector[i] = (float) numberAt(batch, first + i, record);
+      vector[i] = (float) numberAt(batch, batch.column(first + i), record);
     }
   }
 
   private void readSparse(RecordBatch batch, int record) {
     RecordBatch.Column values = batch.column(first);
     RecordBatch.Column indices = batch.column(first + 1);
+    RecordBatch.Column size = batch.column(first + 2);
     if (indices.missing[record]) {
       readList(values, record);
+      if (!size.missing[record] && numberAt(batch, size, record) != vector.length) {
+        throw new BadRecordException("the indices of a sparse vector");
+      }
       return;
     }
-    requireLength((long) numberAt(batch, first + 2, record));
+    requireLength((long) numberAt(batch, size, record));
+    if (!indices.type.isList()) {
+      throw new BadRecordException("a list of indices");
+    }
     int count = indices.ends[record] - indices.starts[record];
     if (count != values.ends[record] - values.starts[record]) {
       throw new BadRecordException("as many values as indices");
     }
     Arrays.fill(vector, 0);
     for (int i = 0, last = -1; i < count; i++) {
-      double index = indices.elements().number(indices.starts[record] + i);
+      double index = numberAt(batch, indices.elements(), indices.starts[record] + i);
       if (!(index > last && index < vector.length)) {
         throw new BadRecordException("ascending indices below the vector's size");
       }
@@ -269,10 +195,9 @@ final class RecordVectors implements RecordSink {
     }
   }
 
-  private static double numberAt(RecordBatch batch, int column, int record) {
-    RecordBatch.Column values = batch.column(column);
+  private static double numberAt(RecordBatch batch, RecordBatch.Column values, int record) {
     return values.type == ValueType.TEXT
-        ? parse(textOf(batch, column, record))
+        ? parse(textOf(batch, values, record))
         : values.number(record);
   }
 
@@ -290,8 +215,11 @@ final class RecordVectors implements RecordSink {
     throw new BadRecordException("numbers");
   }
 
-  private static String textOf(RecordBatch batch, int column, int record) {
-    RecordBatch.Column values = batch.column(column);
+  static String textOf(RecordBatch batch, int column, int record) {
+    return textOf(batch, batch.column(column), record);
+  }
+
+  private static String textOf(RecordBatch batch, RecordBatch.Column values, int record) {
     return values.missing[record]
         ? ""
         : new String(

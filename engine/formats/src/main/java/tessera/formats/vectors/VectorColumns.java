@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
+import tessera.core.spi.InputRules;
 import tessera.formats.records.Printable;
 import tessera.formats.records.Schema;
 import tessera.formats.records.ValueType;
@@ -40,7 +41,7 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   }
 
   private static final String RANGE = "..";
-  static final Pattern NUMBER =
+  private static final Pattern NUMBER =
       Pattern.compile("(?i)\\s*[-+]?([0-9]*\\.?[0-9]+\\.?(e[-+]?[0-9]+)?|nan|inf(inity)?)\\s*");
   private static final Pattern FRACTION = Pattern.compile("\\s*[-+]?[0-9]*\\.[0-9]+\\s*");
 
@@ -48,6 +49,10 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   private static final Pattern DIMENSION = Pattern.compile("(.*?)[0-9]+|\\p{L}");
 
   private static final Pattern NUMBERED = Pattern.compile("(.*?)([0-9]{1,9})");
+
+  static boolean isNumber(String field) {
+    return NUMBER.matcher(field).matches();
+  }
 
   /** The id, if there is one, and then the elements. */
   List<Integer> all() {
@@ -64,11 +69,12 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
 
   /**
    * Of several requested columns the first is the id. {@code A..B} stands for the columns from A to
-   * B.
+   * B. Without any, all columns are read, and the id is the one that cannot be a dimension.
    *
    * @param firstRecord in text, its fields, since text has no types
    */
-  static VectorColumns choose(Schema schema, List<String> requested, List<String> firstRecord) {
+  static VectorColumns choose(
+      Schema schema, List<String> requested, List<String> firstRecord, InputRules rules) {
     List<Integer> columns = new ArrayList<>();
     for (String item : requested) {
       int range = schema.find(item).isPresent() ? -1 : item.indexOf(RANGE);
@@ -94,7 +100,7 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
                               .isPresent())
                   .thenComparing(column -> !isNamedId(schema, column)))
           .forEach(columns::add);
-      hasId = columns.size() > 1 && startsWithId(schema, columns, firstRecord);
+      hasId = columns.size() > 1 && startsWithId(schema, columns, firstRecord, rules);
     }
     List<Integer> elements = columns.subList(hasId ? 1 : 0, columns.size());
     Set<Optional<Shape>> shapes =
@@ -189,11 +195,7 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
       return field.matches("(?s)\\s*[\\[{].*")
           ? Optional.of(Shape.SPELT_LIST)
           : Optional.of(Shape.WIDE)
-              .filter(
-                  _ ->
-                      field.isEmpty()
-                          || (schema.hasNames() && column > 0 && stemOf(schema, column).isPresent())
-                          || NUMBER.matcher(field).matches());
+              .filter(_ -> field.isEmpty() || (schema.hasNames() && column > 0) || isNumber(field));
     } else if (schema.find(structOf(schema, column) + ".indices").isPresent()) {
       return Optional.of(Shape.SPARSE);
     }
@@ -214,10 +216,12 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
         Stream.of(".values", ".indices", ".size")
             .flatMap(part -> schema.find(struct + part).stream().boxed())
             .toList();
+    // The first lines of JSON need not show the types of the indices and the size.
     if (parts.size() < 3
-        || !parts.subList(0, 2).stream()
-            .allMatch(part -> schema.typeOf(part) == ValueType.NUMBER_LIST)
-        || !schema.typeOf(parts.get(2)).isNumber()) {
+        || schema.typeOf(parts.get(0)) != ValueType.NUMBER_LIST
+        || (schema.format() != Schema.Format.JSON
+            && (schema.typeOf(parts.get(1)) != ValueType.NUMBER_LIST
+                || !schema.typeOf(parts.get(2)).isNumber()))) {
       throw new BadInputException(
           "%s: \"%s\" holds sparse vectors, which need the fields size, indices and values; found %s"
               .formatted(schema.location(), Printable.of(struct), schema));
@@ -225,12 +229,36 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
     return parts;
   }
 
+  /**
+   * It does beside a list, if it is text, or if it is called {@code id} or, as pandas' index is,
+   * nothing. Throws if it may as well be a dimension.
+   */
   private static boolean startsWithId(
-      Schema schema, List<Integer> columns, List<String> firstRecord) {
-    return !shapeOf(schema, columns.getLast(), firstRecord).equals(Optional.of(Shape.WIDE))
-        || shapeOf(schema, columns.getFirst(), firstRecord).isEmpty()
-        || (schema.hasNames()
-            && !stemOf(schema, columns.getFirst()).equals(stemOf(schema, columns.get(1))));
+      Schema schema, List<Integer> columns, List<String> firstRecord, InputRules rules) {
+    int first = columns.getFirst();
+    boolean isText = shapeOf(schema, first, firstRecord).isEmpty();
+    if (!shapeOf(schema, columns.getLast(), firstRecord).equals(Optional.of(Shape.WIDE))
+        || (isText && (schema.isTyped() || !schema.hasNames()))) {
+      return true;
+    } else if (!schema.hasNames()) {
+      return false;
+    } else if (isNamedId(schema, first) || schema.field(first).name().isEmpty()) {
+      return true;
+    }
+    boolean isNamedApart = !stemOf(schema, first).equals(stemOf(schema, columns.get(1)));
+    List<Integer> rest = columns.subList(1, columns.size());
+    if (isText != isNamedApart
+        && !rules.isEarlier()
+        && areDimensions(schema, List.of(), rest, true)) {
+      throw new BadInputException(
+          "%s: \"%s\" may be an id or a dimension; add --columns %2$s,%s..%s or --columns %2$s..%4$s"
+              .formatted(
+                  schema.location(),
+                  schema.nameOf(first),
+                  schema.nameOf(rest.getFirst()),
+                  schema.nameOf(rest.getLast())));
+    }
+    return isText || isNamedApart;
   }
 
   /**

@@ -8,15 +8,23 @@ import tessera.api.Output;
 import tessera.api.Row;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
+import tessera.protocol.encoding.Bytes;
 import tessera.protocol.encoding.Decimal;
 
 /**
- * A part as text, perhaps compressed. It is formatted in one buffer, however long its lines are.
+ * A part as text, perhaps compressed. Fields are never quoted. Where spaces separate them, a line
+ * with a field that holds a space has tabs instead, so that it reads back the same.
  */
 final class PartLines extends PartFile {
   private static final int BUFFER_BYTES = 128 << 10;
 
-  private final byte separator;
+  /** A longer line is written in pieces, and so cannot change its separator any more. */
+  private static final int MOST_HELD_BYTES = 16 << 20;
+
+  private static final long ONES = 0x0101010101010101L;
+
+  private final byte usualSeparator;
+  private final boolean hasColumns;
   private final Output.Compression compression;
   private final OutputServices services;
 
@@ -24,12 +32,19 @@ final class PartLines extends PartFile {
   private byte[] buffer = {};
 
   private int length;
-  private boolean inLine;
+
+  // Of the unfinished line. Its start is negative if some of it has been written.
+  private int lineStart;
+  private int fields; // Counted up to two.
+  private byte separator;
+
   private @Nullable OutputStream compressor;
 
   PartLines(FileStore files, String location, Output output, OutputServices services) {
     super(files, location);
-    separator = (byte) (output.format() == Output.Format.TSV ? '\t' : ' ');
+    usualSeparator = (byte) (output.format() == Output.Format.TSV ? '\t' : ' ');
+    separator = usualSeparator;
+    hasColumns = !output.columns().isEmpty();
     compression = output.compression();
     this.services = services;
   }
@@ -42,6 +57,9 @@ final class PartLines extends PartFile {
 
   @Override
   public void addText(byte[] text, int offset, int count) {
+    if (separator == ' ' && hasSpace(text, offset, count)) {
+      separateWithTabs();
+    }
     length = beginField();
     for (int done = 0; done < count; ) {
       makeRoom(1);
@@ -54,15 +72,62 @@ final class PartLines extends PartFile {
 
   @Override
   void checkField(byte[] text, int offset, int count) {
+    if (!hasByteBelow(' ', text, offset, count)) {
+      return;
+    }
     for (int i = offset; i < offset + count; i++) {
       if (text[i] == '\n' || text[i] == '\r') {
         throw new BadInputException(
             "an id or other field holds a line break, which a text file cannot show; add --output-format parquet");
       }
-      if (text[i] == '\t' && separator == '\t') {
+      if (text[i] == '\t' && usualSeparator == '\t') {
         throw new BadInputException(
             "an id or other field holds a tab, which a TSV file cannot show; use --output-format parquet");
       }
+    }
+  }
+
+  private static boolean hasSpace(byte[] text, int offset, int count) {
+    if (hasByteBelow(' ' + 1, text, offset, count)) {
+      for (int at = offset; at < offset + count; at++) {
+        if (text[at] == ' ') {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /**
+   * A word at a time. Only a smaller byte borrows from its high bit when the limit is taken off.
+   */
+  private static boolean hasByteBelow(int limit, byte[] text, int offset, int count) {
+    int end = offset + count;
+    if (count < Long.BYTES) {
+      int differences = 0;
+      for (int at = offset; at < end; at++) {
+        differences |= Byte.toUnsignedInt(text[at]) - limit;
+      }
+      return differences < 0;
+    }
+    long word = Bytes.getLong(text, end - Long.BYTES);
+    long borrows = (word - limit * ONES) & ~word;
+    for (int at = offset; at < end - Long.BYTES; at += Long.BYTES) {
+      word = Bytes.getLong(text, at);
+      borrows |= (word - limit * ONES) & ~word;
+    }
+    return (borrows & (ONES << 7)) != 0;
+  }
+
+  /** No field of the line has had a space so far, so all its spaces are separators. */
+  private void separateWithTabs() {
+    if (lineStart < 0) {
+      throw new BadInputException(
+          "a field holds a space after the first 16 MiB of its line, which a text file cannot show; add --output-format tsv");
+    }
+    separator = '\t';
+    for (int at = lineStart; at < length; at++) {
+      buffer[at] = buffer[at] == ' ' ? separator : buffer[at];
     }
   }
 
@@ -70,18 +135,26 @@ final class PartLines extends PartFile {
   private int beginField() {
     makeRoom(1 + Decimal.ROOM_BYTES);
     int at = length;
-    if (inLine) {
+    if (fields > 0) {
       buffer[at++] = separator;
     }
-    inLine = true;
+    fields = Math.min(fields + 1, 2);
     return at;
   }
 
   @Override
   public void endLine() {
-    makeRoom(1);
+    makeRoom(2);
+    if (separator != usualSeparator) {
+      // Without declared columns, a lone field may be a whole line that the job has formatted.
+      if (fields == 1 && hasColumns) {
+        buffer[length++] = separator;
+      }
+      separator = usualSeparator;
+    }
     buffer[length++] = '\n';
-    inLine = false;
+    lineStart = length;
+    fields = 0;
   }
 
   private void makeRoom(int bytes) {
@@ -94,14 +167,21 @@ final class PartLines extends PartFile {
     if (buffer.length == 0) {
       buffer = new byte[BUFFER_BYTES];
     } else {
-      write(file -> compressor(file).write(buffer, 0, length));
-      length = 0;
+      boolean holdsLine =
+          separator == ' ' && lineStart >= 0 && length - lineStart < MOST_HELD_BYTES;
+      int ready = holdsLine ? lineStart : length;
+      write(file -> compressor(file).write(buffer, 0, ready));
+      length -= ready;
+      byte[] next = length > buffer.length / 2 ? new byte[2 * buffer.length] : buffer;
+      System.arraycopy(buffer, ready, next, 0, length);
+      buffer = next;
+      lineStart = holdsLine ? 0 : -1;
     }
   }
 
   @Override
   void finish() {
-    if (inLine) {
+    if (fields > 0) {
       endLine();
     }
     if (buffer.length > 0) {

@@ -1,0 +1,94 @@
+package tessera.formats.vectors;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import tessera.api.BadInputException;
+
+/**
+ * Refuses vectors without a header whose first lines have a second reading, and names the option
+ * that settles it. These checks choose nothing.
+ *
+ * @param lines the fields of the first lines, which have equally many
+ */
+record VectorDoubts(String location, List<List<String>> lines) {
+  /** Fewer lines of whole numbers often ascend by chance. */
+  private static final int ASCENDING_ROWS = 20;
+
+  private static final Predicate<String> IS_POSITION =
+      Pattern.compile("0|[1-9][0-9]{0,17}").asMatchPredicate();
+  private static final Predicate<String> IS_WHOLE =
+      Pattern.compile("[-+]?[0-9]+").asMatchPredicate();
+
+  /**
+   * Throws if the first line may be the numbers that pandas gives columns without names. They
+   * ascend, and have gaps where columns were dropped.
+   *
+   * @param delimited whether it is CSV or TSV, to which pandas adds a header unless told not to
+   */
+  void refuseNumberedHeader(VectorColumns chosen, boolean delimited) {
+    List<String> first = lines.getFirst();
+    List<Integer> numbered =
+        IntStream.range(0, first.size())
+            .filter(column -> VectorColumns.isNumber(first.get(column)))
+            .boxed()
+            .toList();
+    List<String> names = numbered.stream().map(first::get).toList();
+    if (!numbered.containsAll(chosen.elements()) || !ascend(names)) {
+      return;
+    }
+    boolean countsFromZero = names.getLast().equals(Integer.toString(names.size() - 1));
+    boolean unlikeTheRest =
+        lines.size() > 1 && haveNoWholeNumbers(lines.subList(1, lines.size()), chosen.elements());
+    if (names.size() == 1
+        ? countsFromZero && (delimited || unlikeTheRest)
+        : delimited || countsFromZero || unlikeTheRest) {
+      throw refusal(
+          "its first line counts the columns; add --header if it names them, as from pandas, or --no-header if it is a vector, or write its %s as %<s.0"
+              .formatted(names.getLast()));
+    }
+  }
+
+  /** Throws if the first column may hold ids, or may be a dimension, and no option says which. */
+  void refuseFirstColumn(VectorColumns chosen) {
+    int last = lines.getFirst().size() - 1;
+    if (chosen.shape() != VectorColumns.Shape.WIDE || last == 0 || lines.size() < 2) {
+      return;
+    }
+    List<String> keys = lines.stream().map(List::getFirst).toList();
+    String doubt;
+    if (chosen.id().isPresent()) {
+      boolean onlyFirstIsText = keys.stream().skip(1).allMatch(VectorColumns::isNumber);
+      doubt = onlyFirstIsText ? "has a word above numbers" : "";
+    } else {
+      boolean counts = keys.size() >= ASCENDING_ROWS && ascend(keys.subList(0, ASCENDING_ROWS));
+      boolean standsApart =
+          keys.stream().allMatch(IS_WHOLE)
+              && keys.stream().distinct().count() == keys.size()
+              && haveNoWholeNumbers(lines, chosen.elements().subList(1, last + 1));
+      doubt = counts || standsApart ? "may be a key that counts the rows" : "";
+    }
+    if (!doubt.isEmpty()) {
+      throw refusal(
+          "its first column %s; add --columns 0,1..%d if it holds ids, or --columns 0..%2$d if it is a dimension"
+              .formatted(doubt, last));
+    }
+  }
+
+  /** Whether they are whole numbers, each greater than the last. */
+  private static boolean ascend(List<String> fields) {
+    return fields.stream().allMatch(IS_POSITION)
+        && IntStream.range(1, fields.size())
+            .allMatch(at -> Long.parseLong(fields.get(at - 1)) < Long.parseLong(fields.get(at)));
+  }
+
+  /** As when a program writes floats, which get a point or an exponent even if they are whole. */
+  private static boolean haveNoWholeNumbers(List<List<String>> rows, List<Integer> columns) {
+    return rows.stream().flatMap(row -> columns.stream().map(row::get)).noneMatch(IS_WHOLE);
+  }
+
+  private BadInputException refusal(String reason) {
+    return new BadInputException(location + ": " + reason);
+  }
+}
