@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Status: standing.
 
-The loss after a worker is cut off [has since been fixed](one-verdict.md): updates wait if no third disk exists.
+The loss after a worker is cut off [has since been fixed](one-verdict.md): updates wait if no third disk exists. [A controller's disk](controller-as-third-disk.md) can now be that disk.
 
 **The problem.** Three known bugs begin with one of three machines away, and end with the loss of both other disks. So far they had only been argued about. Four things are asked of a fix:
 
