@@ -56,7 +56,7 @@ class ArchitectureTest {
     "net, api protocol",
     "server, api protocol core formats net",
     "client, api protocol net",
-    "yarn, api protocol formats net client",
+    "yarn, api protocol core formats net client",
     "simulation, api protocol core formats graph jobs testkit",
     "testkit, api protocol core formats",
     "frontier, api protocol core formats net server client",

@@ -20,11 +20,12 @@ import tessera.yarn.YarnCluster;
     name = "up",
     description = {
       "Starts a cluster on YARN, and returns once DIR works as --cluster. Lost containers are replaced.",
-      "For a cluster that is running, adds workers up to --workers; the other settings stay as they are."
+      "For a cluster that is running, adds workers up to --workers; the other settings stay as they are.",
+      "For one whose application has ended, starts it again from its store, with all that it had saved. Without --workers it gets its earlier options."
     },
     footer = {"%nExample:", "  tessera yarn up prod --workers 20 --memory 16g --cores 4"})
 final class YarnUpCommand implements Action {
-  /** The containers' credentials cannot be replaced, and the cluster's data would end with them. */
+  /** The containers' credentials cannot be replaced while the application runs. */
   private static final Duration USUAL_VALIDITY = Duration.ofDays(7300);
 
   @Parameters(paramLabel = "DIR", description = "For the cluster's addresses and credentials.")
@@ -52,7 +53,7 @@ final class YarnUpCommand implements Action {
       if (!cluster.exists() && options.workers == 0) {
         throw new BadInputException("a new cluster needs --workers");
       }
-      status = cluster.exists() ? cluster.grow(timeout) : cluster.start(validity.duration, timeout);
+      status = cluster.exists() ? cluster.resume(validity.duration, timeout) : cluster.start(validity.duration, timeout);
     }
     System.err.printf(
         "Up. Controllers: %d. Workers: %d. Machines with workers: %d.%n",

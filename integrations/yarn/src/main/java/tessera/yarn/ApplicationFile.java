@@ -1,5 +1,7 @@
 package tessera.yarn;
 
+import java.nio.file.StandardOpenOption;
+import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.FileAlreadyExistsException;
@@ -19,29 +21,69 @@ import tessera.net.cluster.DurableFiles;
  */
 record ApplicationFile(Path directory) {
   private static final String NAME = "yarn.properties";
+  private static final String LOCK = ".yarn.lock";
+  private static final String ID = "application_\\d+_\\d+";
 
-  /** The application's id, and the location of its {@link StagingDirectory}. */
-  record Contents(String id, String staging) {}
+  /**
+   * The application's id, and the location of its {@link StagingDirectory}.
+   *
+   * @param inheritedStore the store, if that is in an earlier application's directory; or empty
+   */
+  record Contents(String id, String staging, String inheritedStore) {
+    Contents(String id, String staging) {
+      this(id, staging, "");
+    }
+  }
 
   boolean exists() {
     return Files.exists(path());
   }
 
-  void create(Contents contents) throws IOException {
+  private static String textOf(Contents contents) throws IOException {
     Properties properties = new Properties();
     properties.setProperty("application", contents.id);
     properties.setProperty("staging", contents.staging);
+    if (!contents.inheritedStore.isEmpty()) {
+      properties.setProperty("store", contents.inheritedStore);
+    }
     StringWriter text = new StringWriter();
     properties.store(text, "The YARN application that runs this cluster.");
+    return text.toString();
+  }
 
+  /**
+   * Names the successor of an application that has ended, and deletes its settings and keys. The
+   * store is named at every moment. The caller holds the {@link #lock}.
+   */
+  void replace(Contents contents) throws IOException {
+    DurableFiles.write(path(), textOf(contents));
+    deleteCluster();
+  }
+
+  /** Keeps other commands from taking an application that is yet to be submitted for ended. */
+  FileChannel lock() throws IOException {
+    FileChannel channel =
+        FileChannel.open(directory.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw anotherHasBegun();
+    }
+    return channel;
+  }
+
+  private BadInputException anotherHasBegun() {
+    return new BadInputException(
+        "another \"tessera yarn up\" has just begun in %s; wait for it, or choose another directory"
+            .formatted(directory));
+  }
+
+  void create(Contents contents) throws IOException {
     Path draft = directory.resolve(NAME + "." + contents.id);
-    DurableFiles.write(draft, text.toString());
+    DurableFiles.write(draft, textOf(contents));
     try {
       publish(draft);
     } catch (FileAlreadyExistsException _) {
-      throw new BadInputException(
-          "another \"tessera yarn up\" has just begun in %s; wait for it, or choose another directory"
-              .formatted(directory));
+      throw anotherHasBegun();
     } finally {
       Files.deleteIfExists(draft);
     }
@@ -73,11 +115,14 @@ record ApplicationFile(Path directory) {
     Properties properties = DurableFiles.readProperties(path());
     String id = properties.getProperty("application", "");
     String staging = properties.getProperty("staging", "");
-    // The staging directory will be deleted, so it must be the one that was made for this.
-    if (!id.matches("application_\\d+_\\d+") || !staging.endsWith("/" + id)) {
+    String store = properties.getProperty("store", "");
+    // The directories will be deleted, so they must be those that were made for this.
+    if (!id.matches(ID)
+        || !staging.endsWith("/" + id)
+        || !store.matches("|.*/" + ID + "/" + StagingDirectory.STORE)) {
       throw new BadInputException(path() + " is damaged");
     }
-    return new Contents(id, staging);
+    return new Contents(id, staging, store);
   }
 
   /**
@@ -85,10 +130,15 @@ record ApplicationFile(Path directory) {
    */
   void clear(String id) throws IOException {
     if (exists() && read().id.equals(id)) {
-      for (String name : ClusterDirectory.ENTRIES) {
-        deleteTree(directory.resolve(name));
-      }
+      deleteCluster();
+      Files.deleteIfExists(directory.resolve(LOCK));
       Files.deleteIfExists(path());
+    }
+  }
+
+  private void deleteCluster() throws IOException {
+    for (String name : ClusterDirectory.ENTRIES) {
+      deleteTree(directory.resolve(name));
     }
   }
 

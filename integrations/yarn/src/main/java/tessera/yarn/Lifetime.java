@@ -11,11 +11,11 @@ import org.apache.hadoop.yarn.api.records.ApplicationTimeoutType;
 import tessera.api.BadInputException;
 
 /**
- * Refuses a new cluster that YARN could end unasked. The controllers' records are deleted with the
- * application, and without them not even the store can be read.
+ * Refuses a new cluster that can have no store, and that YARN could end unasked. All that it has
+ * saved would be deleted with the application.
  */
 final class Lifetime {
-  private static final String OR_ACCEPT = ", or give --ephemeral if all that it saves may be lost";
+  private static final String OR_ACCEPT = ", or give a --staging on HDFS, or --ephemeral if all that it saves may be lost";
 
   private Lifetime() {}
 

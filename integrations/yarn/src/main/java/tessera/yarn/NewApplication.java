@@ -1,5 +1,6 @@
 package tessera.yarn;
 
+import tessera.core.records.Inheritance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +38,7 @@ final class NewApplication {
 
   /**
    * Only failures this close together count towards the limit. No two are, since reaching it would
-   * end the application and delete its data.
+   * end the application.
    */
   private static final long MASTER_FAILURE_WINDOW_MILLIS = 1;
 
@@ -102,17 +103,23 @@ final class NewApplication {
   }
 
   /** Makes the cluster directory. Its certificate authority never leaves this machine. */
-  void submit(Path directory, StagingDirectory staging, Duration validity)
+  void submit(
+      Path directory,
+      StagingDirectory staging,
+      Optional<String> store,
+      Optional<Inheritance> inheritance,
+      Duration validity)
       throws IOException, YarnException {
     List<String> hosts = spec.controllerHosts();
     List<String> addresses =
         IntStream.range(0, hosts.size()).mapToObj(id -> hosts.get(id) + ":" + (port + id)).toList();
     ClusterDirectory cluster = ClusterDirectory.create(directory, addresses, "", validity);
-    staging.create();
-    // YARN can take every worker away at once, and need not have room for a successor.
-    Optional<String> store = options.ephemeral ? Optional.empty() : staging.createStore();
     if (store.isPresent()) {
-      cluster = cluster.withStore(store.get());
+      cluster = cluster.withStore(store.get(), inheritance.map(it -> it.records().name()).orElse(""));
+    }
+    if (inheritance.isPresent()) {
+      // Containers whose NodeManager has died may still be running.
+      inheritance.get().passTo(cluster.id());
     }
     stage(cluster, staging, validity);
     staging.save(spec);

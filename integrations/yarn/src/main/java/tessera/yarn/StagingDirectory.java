@@ -40,7 +40,8 @@ import org.apache.hadoop.yarn.api.records.URL;
  * archives/NAME.zip   unpacked by YARN as NAME/ in every container
  * spec.json           the {@link ClusterSpec}, written by "yarn up"
  * state.json          the {@link MasterState}, written by the application master
- * store/              the default store of the cluster's jobs
+ * options.json        the {@link ClusterOptions}, for the application that follows this one
+ * store/              the cluster's store, which later applications go on using
  * stop                written by "yarn down"
  * </pre>
  */
@@ -49,7 +50,8 @@ final class StagingDirectory {
   private static final String SPEC = "spec.json";
   private static final String STATE = "state.json";
   private static final String STOP = "stop";
-  private static final String STORE = "store";
+  private static final String OPTIONS = "options.json";
+  static final String STORE = "store";
 
   static final Gson JSON = new Gson();
 
@@ -77,22 +79,45 @@ final class StagingDirectory {
   }
 
   /**
-   * Makes a store, and returns its location. Empty unless this is on HDFS: the nodes may lack the
-   * means or the credentials to write elsewhere.
+   * Where a store would be. Empty unless this is on HDFS: the nodes may lack the means or the
+   * credentials to write elsewhere.
    */
-  Optional<String> createStore() throws IOException {
-    Path store = new Path(path, STORE);
-    URI uri = store.toUri();
+  Optional<String> store() {
+    URI uri = new Path(path, STORE).toUri();
     if (!List.of("hdfs", "viewfs").contains(uri.getScheme())) {
       return Optional.empty();
     }
-    files.mkdirs(store);
     String authority = Objects.requireNonNullElse(uri.getAuthority(), "");
     return Optional.of(uri.getScheme() + "://" + authority + uri.getPath());
   }
 
+  void createStore() throws IOException {
+    files.mkdirs(new Path(path, STORE));
+  }
+
+  boolean hasStore() throws IOException {
+    return store().isPresent() && files.exists(new Path(path, STORE));
+  }
+
   void delete() throws IOException {
     files.delete(path, true);
+  }
+
+  /** Deletes what only its own application needed, such as the nodes' credentials. */
+  void deleteAllButStore() throws IOException {
+    if (hasStore()) {
+      files.delete(new Path(path, ARCHIVES), true);
+    } else {
+      delete();
+    }
+  }
+
+  Optional<ClusterOptions> options() throws IOException {
+    return read(OPTIONS, ClusterOptions.class);
+  }
+
+  void save(ClusterOptions options) throws IOException {
+    write(OPTIONS, options);
   }
 
   /**
@@ -188,7 +213,7 @@ final class StagingDirectory {
     }
   }
 
-  private void write(String name, Record content) throws IOException {
+  private void write(String name, Object content) throws IOException {
     Path draft = new Path(path, name + ".draft");
     try (OutputStream out = files.create(draft, true)) {
       out.write(JSON.toJson(content).getBytes(StandardCharsets.UTF_8));

@@ -1,5 +1,9 @@
 package tessera.yarn;
 
+import tessera.formats.Storage;
+import tessera.core.store.StoreLayout;
+import tessera.core.records.Inheritance;
+import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
@@ -34,7 +38,8 @@ import tessera.protocol.Status;
  */
 public final class YarnCluster implements AutoCloseable {
 
-  private record Application(ApplicationId id, StagingDirectory staging) {}
+  /** {@code first} is the directory of the cluster's first application, which has any store. */
+  private record Application(ApplicationId id, StagingDirectory staging, StagingDirectory first) {}
 
   private static final Set<YarnApplicationState> ENDED =
       Set.of(
@@ -62,7 +67,7 @@ public final class YarnCluster implements AutoCloseable {
     this.options = options;
     this.progress = progress;
     site = HadoopSite.load();
-    logIn();
+    logIn(options);
     // Hadoop's default is to retry in silence for a quarter of an hour.
     long millis = RESOURCE_MANAGER_TIMEOUT.toMillis();
     site.settings().setLong(YarnConfiguration.RESOURCEMANAGER_CONNECT_MAX_WAIT_MS, millis);
@@ -71,7 +76,7 @@ public final class YarnCluster implements AutoCloseable {
     yarn.start();
   }
 
-  private void logIn() throws IOException {
+  private static void logIn(ClusterOptions options) throws IOException {
     if (!options.principal.isEmpty()) {
       if (!UserGroupInformation.isSecurityEnabled()) {
         throw new BadInputException("--keytab: this Hadoop cluster does not use Kerberos");
@@ -98,20 +103,30 @@ public final class YarnCluster implements AutoCloseable {
    * saved something.
    */
   public Status start(Duration validity, Duration timeout) throws IOException {
-    if (!options.ephemeral) {
-      Lifetime.requireRecovery(site.settings());
-    }
     requireNoCluster();
     try {
       NewApplication fresh = new NewApplication(site, yarn, options, progress);
       StagingDirectory staging = new StagingDirectory(fresh.stagingLocation(), site.settings());
+      // YARN can take every disk away at once.
+      Optional<String> store = staging.store().filter(_ -> !options.ephemeral);
+      boolean mustLast = store.isEmpty() && !options.ephemeral;
+      if (mustLast) {
+        Lifetime.requireRecovery(site.settings());
+      }
       // First, so that "yarn down" can clean up after this command is killed.
       file.create(new ApplicationFile.Contents(fresh.id(), staging.location()));
       Application application = application();
       try {
-        fresh.submit(directory, staging, validity);
+        try (FileChannel _ = file.lock()) {
+          staging.create();
+          staging.save(options);
+          if (store.isPresent()) {
+            staging.createStore();
+          }
+          fresh.submit(directory, staging, store, Optional.empty(), validity);
+        }
         progress.accept("Submitted " + application.id() + ".");
-        if (!options.ephemeral) {
+        if (mustLast) {
           // Submitting waits until the queue has accepted it, and so has set its lifetime.
           Lifetime.requireUnlimited(requireRunning(application));
         }
@@ -125,15 +140,74 @@ public final class YarnCluster implements AutoCloseable {
     }
   }
 
-  /** Raises the number of workers, unless it is 0, and returns once every node has joined. */
-  public Status grow(Duration timeout) throws IOException {
+  /**
+   * For a directory that has an application: adds workers to it, or replaces it if it has ended.
+   * Returns once every node has joined.
+   */
+  public Status resume(Duration validity, Duration timeout) throws IOException {
+    if (!hasEnded(describe(application()))) {
+      return grow(timeout);
+    }
+    try (FileChannel _ = file.lock()) {
+      Application ended = application();
+      Optional<ApplicationReport> report = describe(ended);
+      if (report.isEmpty()) {
+        requireSilent(ended);
+      }
+      if (hasEnded(report)) {
+        restart(ended, validity);
+      }
+    } catch (YarnException e) {
+      throw failure(e);
+    }
+    return awaitNodes(application(), timeout);
+  }
+
+  /** Whatever fails, the store stays, and the command can be repeated. */
+  private void restart(Application ended, Duration validity) throws IOException, YarnException {
+    if (!ended.first().hasStore()) {
+      throw new IOException(
+          "%s has ended, and had no store; \"tessera yarn status\" says why, and \"tessera yarn down\" clears %s"
+              .formatted(ended.id(), directory));
+    }
+    ClusterOptions chosen =
+        options.workers > 0
+            ? options
+            : ended.staging().options().orElseThrow(() -> new BadInputException(
+                ended.id() + " has ended; give --workers, and any other options, to start it again"));
+    logIn(chosen);
+    String store = ended.first().store().orElseThrow();
+    Optional<Inheritance> inheritance = inheritanceOf(ended);
+    progress.accept(
+        ended.id()
+            + inheritance
+                .map(it -> " has ended. Starting again from its records " + it + ".")
+                .orElse(" has ended, and left no records in its store. Starting afresh."));
+    NewApplication fresh = new NewApplication(site, yarn, chosen, progress);
+    StagingDirectory staging = new StagingDirectory(fresh.stagingLocation(), site.settings());
+    staging.create();
+    staging.save(chosen);
+    file.replace(new ApplicationFile.Contents(fresh.id(), staging.location(), store));
+    ended.staging().deleteAllButStore();
+    fresh.submit(directory, staging, Optional.of(store), inheritance, validity);
+    progress.accept("Submitted " + fresh.id() + ".");
+  }
+
+  private static Optional<Inheritance> inheritanceOf(Application application) throws IOException {
+    return application.first().hasStore()
+        ? Inheritance.find(Storage.files(), application.first().store().orElseThrow(), "")
+        : Optional.empty();
+  }
+
+  /** What the store has kept of an application that has ended. */
+  private static List<String> storedData(Application application) throws IOException {
+    return inheritanceOf(application).map(Inheritance::contents).orElse(List.of());
+  }
+
+  /** Raises the number of workers, unless it is 0. */
+  private Status grow(Duration timeout) throws IOException {
     int workers = options.workers;
     Application application = application();
-    if (hasEnded(describe(application))) {
-      throw new IOException(
-          "%s has ended; \"tessera yarn status\" says why, and \"tessera yarn down\" clears %s"
-              .formatted(application.id(), directory));
-    }
     progress.accept(application.id() + " is running already, and keeps its other settings.");
     ClusterSpec spec = application.staging().spec();
     if (workers > 0 && workers < spec.workers()) {
@@ -142,6 +216,10 @@ public final class YarnCluster implements AutoCloseable {
     }
     if (workers > spec.workers()) {
       application.staging().save(spec.withWorkers(workers));
+      for (ClusterOptions saved : application.staging().options().stream().toList()) {
+        saved.workers = workers;
+        application.staging().save(saved);
+      }
     }
     return awaitNodes(application, timeout);
   }
@@ -168,7 +246,7 @@ public final class YarnCluster implements AutoCloseable {
   }
 
   /**
-   * Ends the application, whereupon YARN deletes all that the nodes saved.
+   * Ends the application, and deletes all that the cluster saved, its store included.
    *
    * @param discard whether to go ahead even if that includes tables, graphs or unfinished jobs
    */
@@ -177,7 +255,15 @@ public final class YarnCluster implements AutoCloseable {
     Optional<ApplicationReport> report = describe(application);
     if (report.isEmpty()) {
       requireGone(application, discard);
-    } else if (!hasEnded(report)) {
+    }
+    if (hasEnded(report)) {
+      List<String> stored = discard ? List.of() : storedData(application);
+      if (!stored.isEmpty()) {
+        throw new IOException(
+            "%s has ended, but its store has %s; \"tessera yarn up\" brings that back, and --discard deletes it"
+                .formatted(application.id(), String.join(", ", stored)));
+      }
+    } else {
       if (!discard) {
         requireNothingSaved();
       }
@@ -195,17 +281,24 @@ public final class YarnCluster implements AutoCloseable {
     if (!ClusterDirectory.exists(directory) && !Files.exists(directory.resolve("credentials"))) {
       return;
     }
-    String unknown = "this ResourceManager does not know " + application.id();
-    if (ClusterDirectory.exists(directory) && answers()) {
-      throw new IOException(
-          unknown + ", but the cluster is running; set HADOOP_CONF_DIR as it was for \"yarn up\"");
-    }
+    requireSilent(application);
     if (!discard && !application.staging().isUnused()) {
       throw new IOException(
-          unknown
+          unknown(application)
               + "; set HADOOP_CONF_DIR as it was for \"yarn up\", or give --discard if the"
               + " application has ended");
     }
+  }
+
+  private void requireSilent(Application unknown) throws IOException {
+    if (ClusterDirectory.exists(directory) && answers()) {
+      throw new IOException(
+          unknown(unknown) + ", but the cluster is running; set HADOOP_CONF_DIR as it was for \"yarn up\"");
+    }
+  }
+
+  private static String unknown(Application application) {
+    return "this ResourceManager does not know " + application.id();
   }
 
   private boolean answers() throws IOException {
@@ -264,7 +357,7 @@ public final class YarnCluster implements AutoCloseable {
         int joined = status.map(now -> now.controllers().size() + now.workers().size()).orElse(0);
         int wanted = spec.controllerHosts().size() + spec.workers();
         if (joined >= wanted) {
-          sayWhenItExpires(report);
+          sayWhenItExpires(report, application.first().hasStore());
           return status.orElseThrow();
         }
         String stage =
@@ -309,9 +402,13 @@ public final class YarnCluster implements AutoCloseable {
     }
   }
 
-  private void sayWhenItExpires(ApplicationReport report) {
+  private void sayWhenItExpires(ApplicationReport report, boolean hasStore) {
+    String then =
+        hasStore
+            ? ". \"tessera yarn up\" then starts it again from its store."
+            : ", and deletes all that it has saved.";
     Lifetime.endOf(report)
-        .map("This queue ends the application at %s, and deletes all that it has saved."::formatted)
+        .map(end -> "This queue ends the application at " + end + then)
         .ifPresent(progress);
   }
 
@@ -347,7 +444,7 @@ public final class YarnCluster implements AutoCloseable {
     try {
       if (mayHoldData(application)) {
         progress.accept(
-            "The cluster may have saved data by now, and is left running; \"tessera yarn down\" ends it.");
+            "The cluster may have saved data by now, and is left running; \"tessera yarn down\" removes it.");
       } else {
         remove(application);
       }
@@ -359,7 +456,9 @@ public final class YarnCluster implements AutoCloseable {
 
   /** A cluster takes jobs as soon as it has a leader, long before its last worker joins. */
   private boolean mayHoldData(Application application) throws IOException {
-    if (hasEnded(describe(application)) || !(hasAnswered || answers())) {
+    if (hasEnded(describe(application))) {
+      return !storedData(application).isEmpty();
+    } else if (!(hasAnswered || answers())) {
       return false;
     }
     try {
@@ -378,6 +477,7 @@ public final class YarnCluster implements AutoCloseable {
       }
     }
     application.staging().delete();
+    application.first().delete();
     file.clear(application.id().toString());
   }
 
@@ -393,9 +493,14 @@ public final class YarnCluster implements AutoCloseable {
 
   private Application application() throws IOException {
     ApplicationFile.Contents named = file.read();
+    String first =
+        named.inheritedStore().isEmpty()
+            ? named.staging()
+            : StoreLayout.parentOf(named.inheritedStore());
     return new Application(
         ApplicationId.fromString(named.id()),
-        new StagingDirectory(named.staging(), site.settings()));
+        new StagingDirectory(named.staging(), site.settings()),
+        new StagingDirectory(first, site.settings()));
   }
 
   /** Without the server's stack trace. */

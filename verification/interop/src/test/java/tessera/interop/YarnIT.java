@@ -237,8 +237,37 @@ class YarnIT {
     }
   }
 
+  /** The second time, the store is an earlier application's, and the options are remembered. */
   @Test
   @Order(10)
+  void recordsOutlastAKillOfTheApplication() throws Exception {
+    await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("RUNNING"));
+    Machine.run(tessera("run counters --detach --cluster %s", cluster));
+    for (int kills = 1; kills <= 2; kills++) {
+      Machine.run(tessera("table update counters counts 1 1 --cluster %s", cluster));
+      Path records;
+      try (ProtocolClient latest = ProtocolClient.connect(cluster)) {
+        records = Path.of(latest.status().controllers().getFirst().stateDirectory());
+      }
+      hadoop.kill(Machine.run(tessera("yarn status %s", cluster)).split(" ", 2)[0]);
+      await().untilAsserted(() -> assertThat(records).doesNotExist());
+      assertThat(failure(tessera("yarn down %s", cluster))).contains("counters", "--discard");
+
+      Machine.run(
+          kills == 1
+              ? up("--workers 1 --memory 8g --controllers 1")
+              : tessera("yarn up %s", cluster));
+
+      assertThat(Machine.run(tessera("table get counters counts 1 --cluster %s", cluster)).lines())
+          .contains(Integer.toString(kills));
+    }
+    Machine.run(tessera("run components --graph web --publish parts --cluster %s", cluster));
+    Machine.run(tessera("table drop parts --cluster %s", cluster));
+    Machine.run(tessera("cancel counters --cluster %s", cluster));
+  }
+
+  @Test
+  @Order(11)
   void workerIsGivenBackWhenItsMachineIsToBeDecommissioned() throws Exception {
     Machine.run(tessera("graph drop web --cluster %s", cluster));
     await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("RUNNING"));
@@ -249,20 +278,12 @@ class YarnIT {
     await().until(() -> Machine.run(tessera("yarn status %s", cluster)).contains("given back"));
   }
 
-  /** Passes only while its bug shows. */
   @Test
-  @Order(11)
-  @Tag("known-bug")
-  void recordsOutlastAKillOfTheApplication() throws Exception {
-    Path records;
-    try (ProtocolClient latest = ProtocolClient.connect(cluster)) {
-      records = Path.of(latest.status().controllers().getFirst().stateDirectory());
-    }
-    assertThat(records).isNotEmptyDirectory();
-
-    hadoop.kill(Machine.run(tessera("yarn status %s", cluster)).split(" ", 2)[0]);
-
-    await().untilAsserted(() -> assertThat(records).doesNotExist());
+  @Order(12)
+  void downAlsoDeletesAStoreThatAnEarlierApplicationMade() throws Exception {
+    Machine.run(tessera("yarn down %s --discard", cluster));
+    assertThat(hadoop.shell("-ls", "/user/alice/.tessera")).isEmpty();
+    assertThat(cluster).isEmptyDirectory();
   }
 
   private static Stream<ProcessHandle> master() throws IOException {
