@@ -53,7 +53,10 @@ final class YarnUpCommand implements Action {
       if (!cluster.exists() && options.workers == 0) {
         throw new BadInputException("a new cluster needs --workers");
       }
-      status = cluster.exists() ? cluster.resume(validity.duration, timeout) : cluster.start(validity.duration, timeout);
+      status =
+          cluster.exists()
+              ? cluster.resume(validity.duration, timeout)
+              : cluster.start(validity.duration, timeout);
     }
     System.err.printf(
         "Up. Controllers: %d. Workers: %d. Machines with workers: %d.%n",

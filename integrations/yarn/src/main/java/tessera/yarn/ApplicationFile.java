@@ -1,14 +1,14 @@
 package tessera.yarn;
 
-import java.nio.file.StandardOpenOption;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.io.StringWriter;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.Properties;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
@@ -63,7 +63,8 @@ record ApplicationFile(Path directory) {
   /** Keeps other commands from taking an application that is yet to be submitted for ended. */
   FileChannel lock() throws IOException {
     FileChannel channel =
-        FileChannel.open(directory.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        FileChannel.open(
+            directory.resolve(LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (channel.tryLock() == null) {
       channel.close();
       throw anotherHasBegun();

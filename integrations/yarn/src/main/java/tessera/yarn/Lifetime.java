@@ -15,7 +15,8 @@ import tessera.api.BadInputException;
  * saved would be deleted with the application.
  */
 final class Lifetime {
-  private static final String OR_ACCEPT = ", or give a --staging on HDFS, or --ephemeral if all that it saves may be lost";
+  private static final String OR_ACCEPT =
+      ", or give a --staging on HDFS, or --ephemeral if all that it saves may be lost";
 
   private Lifetime() {}
 

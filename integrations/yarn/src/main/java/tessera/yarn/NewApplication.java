@@ -1,6 +1,5 @@
 package tessera.yarn;
 
-import tessera.core.records.Inheritance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +27,7 @@ import org.apache.hadoop.yarn.client.api.YarnClientApplication;
 import org.apache.hadoop.yarn.client.util.YarnClientUtils;
 import org.apache.hadoop.yarn.exceptions.YarnException;
 import tessera.api.BadInputException;
+import tessera.core.records.Inheritance;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Role;
 
@@ -115,7 +115,8 @@ final class NewApplication {
         IntStream.range(0, hosts.size()).mapToObj(id -> hosts.get(id) + ":" + (port + id)).toList();
     ClusterDirectory cluster = ClusterDirectory.create(directory, addresses, "", validity);
     if (store.isPresent()) {
-      cluster = cluster.withStore(store.get(), inheritance.map(it -> it.records().name()).orElse(""));
+      cluster =
+          cluster.withStore(store.get(), inheritance.map(it -> it.records().name()).orElse(""));
     }
     if (inheritance.isPresent()) {
       // Containers whose NodeManager has died may still be running.

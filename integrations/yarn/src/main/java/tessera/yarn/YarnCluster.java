@@ -1,11 +1,8 @@
 package tessera.yarn;
 
-import tessera.formats.Storage;
-import tessera.core.store.StoreLayout;
-import tessera.core.records.Inheritance;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,6 +24,9 @@ import org.apache.hadoop.yarn.exceptions.YarnException;
 import tessera.api.BadInputException;
 import tessera.client.ProtocolClient;
 import tessera.client.RequestException;
+import tessera.core.records.Inheritance;
+import tessera.core.store.StoreLayout;
+import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.DurableFiles;
 import tessera.protocol.JobState;
@@ -173,8 +173,14 @@ public final class YarnCluster implements AutoCloseable {
     ClusterOptions chosen =
         options.workers > 0
             ? options
-            : ended.staging().options().orElseThrow(() -> new BadInputException(
-                ended.id() + " has ended; give --workers, and any other options, to start it again"));
+            : ended
+                .staging()
+                .options()
+                .orElseThrow(
+                    () ->
+                        new BadInputException(
+                            ended.id()
+                                + " has ended; give --workers, and any other options, to start it again"));
     logIn(chosen);
     String store = ended.first().store().orElseThrow();
     Optional<Inheritance> inheritance = inheritanceOf(ended);
@@ -293,7 +299,8 @@ public final class YarnCluster implements AutoCloseable {
   private void requireSilent(Application unknown) throws IOException {
     if (ClusterDirectory.exists(directory) && answers()) {
       throw new IOException(
-          unknown(unknown) + ", but the cluster is running; set HADOOP_CONF_DIR as it was for \"yarn up\"");
+          unknown(unknown)
+              + ", but the cluster is running; set HADOOP_CONF_DIR as it was for \"yarn up\"");
     }
   }
 

@@ -105,6 +105,7 @@ final class LostClusterRun {
       }
       default -> {
         // The workers go on copying, and only the records fall behind.
+        clients.getLast().storeFails();
         List<Machine> controllers = cluster.controllers();
         controllers.forEach(Machine::refuseSharedWrites);
         world

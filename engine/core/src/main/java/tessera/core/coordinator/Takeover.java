@@ -151,7 +151,8 @@ final class Takeover {
     int count = node.controllers.addresses.size();
     DiskCheck disks = DiskCheck.of(term, node.quorumParticipant, count, heardSinceElection());
     List<String> unheard = disks.workers().stream().filter(name -> !isGivenUp(name)).toList();
-    Wait wait = new Wait((disks.needsOperator() || records.isOldCopy()) && !accepted, unheard);
+    Wait wait =
+        new Wait((disks.needsOperator() || records.doubt().isPresent()) && !accepted, unheard);
     // The first write must name a majority of the disks, or the next leader would be in doubt.
     int voting = node.quorumParticipant.disks().size();
     if (wait.equals(Wait.NONE) && (voting == 0 || voting > count / 2)) {
@@ -252,8 +253,8 @@ final class Takeover {
     String workers = String.join(", ", awaited.workers);
     if (!records.problem().isEmpty()) {
       return records.problem();
-    } else if (awaited.operator && records.isOldCopy()) {
-      return "waits for an operator, since the controllers' state is a copy, and the store has later records. To go on from those, start a new cluster with --from-store. To run this copy as it is, beside its original, run \"tessera accept-records\"";
+    } else if (awaited.operator && records.doubt().isPresent()) {
+      return records.doubt().get();
     } else if (awaited.operator) {
       return "may lack confirmed records, since most of the controllers' state directories are empty or were copied. If you still have that state, put it back. Otherwise first start every worker that still has its disk%s. It waits for an operator to run \"tessera accept-records\""
           .formatted(workers.isEmpty() ? "" : " (not heard yet: " + workers + ")");

@@ -10,7 +10,7 @@ import tessera.core.store.StoreLayout;
 
 /**
  * Writes one leader's snapshots, changes and jars. Its methods block, and one task calls them at a
- * time. A log ends at its first failure, so only its last file can be unfinished.
+ * time. A log ends at its first failure, since the file may yet appear.
  */
 final class LogWriter {
   /** With the rule that changes never outgrow their snapshot by much, this bounds a log. */

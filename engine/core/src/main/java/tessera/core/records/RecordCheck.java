@@ -84,16 +84,19 @@ public final class RecordCheck {
     return !decided && problem().isEmpty() && !(doubted && log.awaitsSurvey());
   }
 
-  /**
-   * Whether these records are a copy, and older than the store's. Only an operator knows whether
-   * they are an old backup, or are meant to run beside their original.
-   */
-  public boolean isOldCopy() {
-    return disks.equals(Optional.of(Disks.COPIED))
-        && log.survey()
-            .flatMap(Survey::head)
-            .filter(head -> head.isBeyond(log.entries()))
-            .isPresent();
+  /** Why only an operator can say that these records are to be used, if that is so. */
+  public Optional<String> doubt() {
+    if (Term.isBlank(log.entries()) && !log.store().isEmpty() && log.survey().isEmpty()) {
+      return Optional.of(
+          "has no records, and waits to see whether its store has any: %s. If this cluster is new, \"tessera accept-records\" lets it begin without the store"
+              .formatted(log.problem()));
+    }
+    return log.survey()
+        .flatMap(Survey::head)
+        .filter(head -> disks.equals(Optional.of(Disks.COPIED)) && head.isBeyond(log.entries()))
+        .map(
+            _ ->
+                "waits for an operator, since the controllers' state is a copy, and the store has later records. To go on from those, start a new cluster with --from-store. To run this copy as it is, beside its original, run \"tessera accept-records\"");
   }
 
   /** The term has made its first write. */

@@ -1,10 +1,8 @@
 package tessera.core.records;
 
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -113,13 +111,19 @@ public record RecordDirectory(FileStore files, String store, String name) {
     return Optional.empty();
   }
 
-  /** Returns the file's size. Its length comes first, to tell an unfinished file from damage. */
+  /** Returns the file's size. It gets its name once it is whole, so a short one is damaged. */
   int write(String log, long index, long revision, Part part) throws IOException {
-    byte[] body = new VersionedFile(Term.FORMAT, Wire.encode(Part.class, part)).encode(SIGNATURE);
-    ByteBuffer file = ByteBuffer.allocate(Long.BYTES + body.length);
-    file.putInt(body.length).putInt(~body.length).put(body);
-    writeFile(log + "/" + hex(index) + "-" + hex(revision), file.array());
-    return file.capacity();
+    byte[] content =
+        new VersionedFile(Term.FORMAT, Wire.encode(Part.class, part)).encode(SIGNATURE);
+    String location = log + "/" + hex(index) + "-" + hex(revision);
+    if (location.matches("s3a?://.*")) {
+      // There an object appears whole, and a move would be a copy.
+      writeFile(location, content);
+    } else {
+      writeFile(log + "/unfinished", content);
+      files.move(Map.of(log + "/unfinished", location));
+    }
+    return content.length;
   }
 
   void writeFile(String location, byte[] content) throws IOException {
@@ -160,45 +164,34 @@ public record RecordDirectory(FileStore files, String store, String name) {
   private Optional<Map<String, byte[]>> readLatest(List<FileStore.Entry> logs) throws IOException {
     for (FileStore.Entry log : logs.reversed()) {
       List<FileStore.Entry> names = partsOf(log);
-      List<Optional<Part>> parts = files.askEach(names, this::readPart);
-      Map<String, byte[]> entries = new TreeMap<>();
-      for (int i = 0; i < parts.size(); i++) {
-        if (number(names.get(i), 0) != i || (parts.get(i).isEmpty() && i < parts.size() - 1)) {
+      for (int i = 0; i < names.size(); i++) {
+        if (number(names.get(i), 0) != i) {
           throw new NoSuchFileException(
-              log.location(), null, "file number " + i + " of the records is missing or cut short");
+              log.location(), null, "file number " + i + " of the records is missing");
         }
-        parts.get(i).ifPresent(part -> apply(part, entries));
       }
-      if (!entries.isEmpty()) {
+      if (!names.isEmpty()) {
+        Map<String, byte[]> entries = new TreeMap<>();
+        for (Part part : files.askEach(names, this::readPart)) {
+          part.deletes.forEach(entries::remove);
+          entries.putAll(part.puts);
+        }
         return Optional.of(entries);
       }
     }
     return Optional.empty();
   }
 
-  private static void apply(Part part, Map<String, byte[]> entries) {
-    part.deletes.forEach(entries::remove);
-    entries.putAll(part.puts);
-  }
-
-  /** Empty if its writer never finished it. */
-  private Optional<Part> readPart(FileStore.Entry file) throws IOException {
-    byte[] bytes = readFile(file);
-    if (bytes.length < Long.BYTES) {
-      return Optional.empty();
-    }
-    ByteBuffer header = ByteBuffer.wrap(bytes);
-    int length = header.getInt();
-    if (header.getInt() == ~length && header.remaining() < length) {
-      return Optional.empty();
-    }
+  private Part readPart(FileStore.Entry file) throws IOException {
+    String damaged =
+        " is damaged; put it back, or delete it and the later files beside it to give up what they recorded";
     VersionedFile content =
-        VersionedFile.decode(SIGNATURE, Arrays.copyOfRange(bytes, Long.BYTES, bytes.length))
-            .orElseThrow(() -> new IOException(file.location() + " is damaged"));
+        VersionedFile.decode(SIGNATURE, readFile(file))
+            .orElseThrow(() -> new IOException(file.location() + damaged));
     if (!Term.canRead(content.format())) {
       throw new IOException(file.location() + " is " + Term.whyNotReading(content.format()));
     }
-    return Optional.of(Wire.decode(Part.class, content.body()));
+    return Wire.decode(Part.class, content.body());
   }
 
   private byte[] readFile(FileStore.Entry file) throws IOException {

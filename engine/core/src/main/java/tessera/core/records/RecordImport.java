@@ -47,7 +47,7 @@ public final class RecordImport {
   static final String IMPORTING = "records-importing";
 
   /** Leaders that never reached the store left no trace, but their stamps must not be reused. */
-  private static final long SKIPPED_TERMS = 16;
+  private static final long SKIPPED_TERMS = 8;
 
   private static final long SKIPPED_REVISIONS = 1L << 32;
   private static final int KEYS_AT_ONCE = 500;
@@ -121,13 +121,15 @@ public final class RecordImport {
         new TreeMap<>(
             ownAreLater ? own : records.read().orElseThrow(() -> new IOException("none is whole")));
     MetadataVersion version = Ancestry.of(next).version().orElseThrow();
-    // The head's last file may be unfinished, and this cluster may have led while it was blank.
-    long term = Math.max(head.version().term(), version.term());
-    term = Math.max(term, Ancestry.of(own).version().map(MetadataVersion::term).orElse(0L));
-    long revision = Math.max(head.version().revision(), version.revision()) + SKIPPED_REVISIONS;
+    // Earlier imports may have led to nothing in the store, and this cluster may have led blank.
+    long imports = Math.max(1, owner.generation() - head.generation());
+    long ownTerm = Ancestry.of(own).version().map(MetadataVersion::term).orElse(0L);
+    long term = Math.max(head.version().term() + imports * SKIPPED_TERMS, ownTerm + SKIPPED_TERMS);
+    long revision =
+        Math.max(head.version().revision(), version.revision()) + imports * SKIPPED_REVISIONS;
     int format = Wire.decode(Term.Head.class, next.getOrDefault(Term.HEAD, new byte[0])).format();
     next.put(Term.HEAD, Wire.encode(Term.Head.class, new Term.Head(format, revision)));
-    var root = new Lineage.Ancestor(term + SKIPPED_TERMS, 0, revision);
+    var root = new Lineage.Ancestor(term, 0, revision);
     next.put(Lineage.KEY, Wire.encode(Lineage.class, new Lineage(List.of(root))));
     next.put(KnownDisks.KEY, Wire.encode(KnownDisks.class, KnownDisks.NONE));
     next.keySet().removeAll(Set.of(IMPORTING, Fork.SERVERS));

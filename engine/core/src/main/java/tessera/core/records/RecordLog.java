@@ -24,6 +24,8 @@ import tessera.core.records.RecordDirectory.Owner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.MetadataStore;
 import tessera.core.spi.RecordGate;
+import tessera.core.store.DatasetDirectory;
+import tessera.core.store.PathCheck;
 import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message.MetadataVersion;
@@ -334,7 +336,9 @@ final class RecordLog implements MetadataStore, RecordGate {
           "look-at-records",
           () -> {
             // Without its mount, a store only seems to be empty.
-            volumes.requireMounted(store, environment.files().mounts());
+            if (PathCheck.lacksMount(environment.files(), volumes, store)) {
+              throw new IOException("it lacks the file system of " + store + "; mount it there");
+            }
             Optional<Owner> owner = records.owner();
             return expected.isPresent() && expected.equals(owner)
                 ? Optional.<Survey>empty()
@@ -377,6 +381,10 @@ final class RecordLog implements MetadataStore, RecordGate {
       writing.prepare(
           "open-records",
           () -> {
+            if (before.isPresent()
+                && new DatasetDirectory(environment.files(), store).mayLackItsMount()) {
+              throw new IOException("cannot see " + store + "; mount it, or make it again");
+            }
             Owner owner =
                 found.owner.isPresent()
                     ? found.owner.get()

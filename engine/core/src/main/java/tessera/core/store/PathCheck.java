@@ -76,7 +76,7 @@ public final class PathCheck {
   }
 
   /** The same for this machine. On a task. */
-  static boolean lacksMount(FileStore files, Volumes expected, String directory)
+  public static boolean lacksMount(FileStore files, Volumes expected, String directory)
       throws IOException {
     return expected.byDirectory().containsKey(directory)
         && lacksMount(Volumes.above(List.of(directory), files.mounts()), expected, directory);

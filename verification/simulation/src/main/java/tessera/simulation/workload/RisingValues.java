@@ -50,6 +50,7 @@ public final class RisingValues {
   private boolean writing = true;
   private boolean reading = true;
   private boolean replaced;
+  private boolean metOutage;
   private int publications;
 
   /** Offers the jobs. {@code before} is the clients of the cluster that this one replaces. */
@@ -107,6 +108,7 @@ public final class RisingValues {
   /** A cluster that cannot reach its store cannot learn that it has been replaced. */
   public void storeFails() {
     reading &= !replaced;
+    metOutage = true;
   }
 
   public void stop() {
@@ -234,6 +236,10 @@ public final class RisingValues {
   public void requireAll() {
     List<String> missing = new ArrayList<>();
     for (int attempt = 0; attempt == 0 || (attempt < 30 && !missing.isEmpty()); attempt++) {
+      if (attempt > 2 && metOutage) {
+        // A read may have shown an update that the store lacked. Only an operator gives that up.
+        client.ask(new Request.Resume(JOB, Optional.empty(), /* fromStore= */ true), _ -> {});
+      }
       missing.clear();
       for (int key = 0; key < KEYS; key++) {
         String name = "counter " + key;
@@ -250,7 +256,11 @@ public final class RisingValues {
       world.eventQueue().runUntil(missing::isEmpty, 10 * SECOND);
     }
     if (!missing.isEmpty()) {
-      invariant.lost(cluster.id(), missing + "; " + client.lastProblem());
+      List<Reply> status = new ArrayList<>();
+      client.ask(new Request.Describe(), status::add);
+      world.eventQueue().runUntil(() -> !status.isEmpty(), 10 * SECOND);
+      invariant.lost(
+          cluster.id(), missing + "; " + (status.isEmpty() ? client.lastProblem() : status));
     }
     world.eventQueue().runFor(0);
   }

@@ -1,0 +1,284 @@
+package tessera.simulation;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.testkit.world.EventQueue.SECOND;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Job;
+import tessera.api.TableReply;
+import tessera.api.TableRequest;
+import tessera.core.records.Inheritance;
+import tessera.protocol.JobState;
+import tessera.protocol.Reply;
+import tessera.protocol.Request;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.cluster.SimulatedClient;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Machine;
+import tessera.testkit.world.SimulatedProcess;
+import tessera.testkit.world.World;
+
+/** The copy of the controllers' records in a cluster's store. See also {@link LostClusterRun}. */
+class RecordsInStoreTest extends CountingCluster {
+  private static final String STORE = World.SHARED + "/store";
+  private static final String RECORDS = STORE + "/records";
+  private static final Job SERVING = ServingCluster::onGraph;
+
+  private final List<Reply> replies = new ArrayList<>();
+
+  @BeforeEach
+  void giveStore() {
+    cluster.setDefaultStore(STORE);
+    cluster.offer("job", () -> SERVING);
+    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
+    world.eventQueue().runFor(SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recordsThatAreAwayHoldUpOnlyUpdates(boolean silent) {
+    serve();
+    if (silent) {
+      world.shared().health().stallUnder(RECORDS, 1000 * SECOND);
+    } else {
+      leader().refuseSharedWrites();
+    }
+    client.ask(adding(1), replies::add);
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(ask(new Request.Describe()).toString()).contains("cannot keep its records in");
+
+    cluster.ensemble().depose(0);
+    assertThat(call("job", new TableRequest.Get(2))).isEqualTo(new TableReply.Value(0));
+    if (silent) {
+      // Otherwise the leader could write no output either.
+      requireExact(submit(counting(5)));
+    }
+    assertThat(replies).isEmpty();
+    assertThat(ask(new Request.Cancel("job"))).isEqualTo(new Reply.Accepted());
+    assertThat(world.shared().filesUnder(STORE + "/job-1.job")).isNotEmpty();
+  }
+
+  @Test
+  void cancellingFreesAStoreThatIsTooFullForItsRecord() {
+    serve();
+    var _ = world.shared().health().fill();
+    ask(new Request.Cancel("job"));
+    await(() -> world.shared().filesUnder(STORE + "/job-1.job").isEmpty());
+  }
+
+  @Test
+  void logIsBounded() {
+    serve();
+    for (int update = 0; update < 600; update++) {
+      ask(adding(update));
+      assertThat(world.shared().filesUnder(RECORDS)).hasSizeLessThan(2 * 256);
+    }
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(700));
+  }
+
+  @Test
+  void upgradedClusterGetsItsRecordsIntoItsStore() {
+    cluster.setDefaultStore("");
+    serveWithInput(SERVING);
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    OldStore.setFormat(cluster, 9);
+    cluster.setDefaultStore(STORE);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(60 * SECOND);
+
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(100));
+  }
+
+  @Test
+  void recordsThatTheStoreLosesAreWrittenAgain() {
+    serve();
+    world.shared().filesUnder(RECORDS).forEach(world.shared()::lose);
+    world.eventQueue().runFor(20 * SECOND);
+
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(100));
+  }
+
+  @Test
+  void leaderWithoutTheMountConfirmsNothingAndWritesNothingUnderIt() {
+    serve();
+    leader().unmount(STORE);
+    restart();
+    client.ask(adding(1), replies::add);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(leader().disk().filesUnder(STORE)).isEmpty();
+
+    leader().setMounted(true);
+    await(() -> !replies.isEmpty());
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(101));
+  }
+
+  @Test
+  void recordsFollowTheClusterToAnotherStore() {
+    serve();
+    cluster.setDefaultStore(World.SHARED + "/next");
+    world.eventQueue().runFor(5 * SECOND);
+
+    assertThat(world.shared().filesUnder(RECORDS)).isEmpty();
+    assertThat(world.shared().filesUnder(World.SHARED + "/next/records")).isNotEmpty();
+  }
+
+  @Test
+  void servingJobThatHadConfirmedNothingBeginsAgain() {
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    Submission job = submit(spec(List.of("--input", "input")).withStore(STORE));
+    client.ask(adding(1), replies::add);
+    await(() -> kinds(job).contains("checkpoint"));
+    world.eventQueue().runFor(5 * SECOND);
+
+    assertThat(replies).isEmpty();
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(0));
+  }
+
+  @Test
+  void batchJobGoesOnAfterTheLossOfEveryDisk() {
+    Submission job = submit(counting(5).withStore(STORE));
+    awaitRound(job, 12);
+    cluster.machines().forEach(CountingCluster::takeAway);
+    cluster.ensemble().loseDisks(cluster.controllers());
+    cluster.machines().forEach(cluster::start);
+
+    assertThat(awaitEnd("count").state()).isEqualTo(JobState.DONE);
+    assertThat(watch("count").events().toString()).contains("from_round=10");
+    assertThat(world.shared().exists(World.SHARED + "/out/_SUCCESS")).isTrue();
+  }
+
+  @Test
+  void erasedClusterAnswersOnlyStatusUntilItsStoreIsBack() {
+    serve();
+    cluster.machines().forEach(CountingCluster::takeAway);
+    cluster.ensemble().loseDisks(cluster.controllers());
+    Runnable back = world.shared().health().takeDown();
+    cluster.machines().forEach(cluster::start);
+
+    client.ask(new Request.ListJobs(), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(ask(new Request.Describe()).toString()).contains("whether its store has any");
+    assertThat(replies).isEmpty();
+
+    back.run();
+    assertThat(get("job")).isEqualTo(100);
+  }
+
+  @Test
+  void replacedClusterThatWasIdleAnswersAndDeletesNothing() {
+    serve();
+    world.eventQueue().runFor(15 * SECOND);
+    takeOver();
+    world.eventQueue().runFor(2 * SECOND);
+    List<String> files = world.shared().filesUnder(STORE);
+
+    assertThat(ask(new Request.ListJobs()).toString()).contains("another cluster was started");
+    Runnable back = world.shared().health().takeDown();
+    restart();
+    assertThat(ask(new Request.Cancel("job")).toString()).contains("another cluster was started");
+    back.run();
+    world.eventQueue().runFor(70 * SECOND);
+    assertThat(world.shared().filesUnder(STORE)).isEqualTo(files);
+  }
+
+  @Test
+  void oldCopyOfTheControllersWaitsForAnOperatorAndLeavesTheRecordsAlone() {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    Runnable backup = cluster.ensemble().setAside();
+    cluster.machines().forEach(cluster::start);
+    ask(adding(1));
+    cluster.machines().forEach(CountingCluster::takeAway);
+    List<String> files = world.shared().filesUnder(RECORDS + "/cluster");
+    backup.run();
+    cluster.ensemble().copyDisks();
+    cluster.machines().forEach(cluster::start);
+
+    client.ask(new Request.ListJobs(), replies::add);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(client.lastProblem()).contains("the store has later records");
+
+    ask(new Request.AcceptRecords());
+    await(() -> !replies.isEmpty());
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(world.shared().filesUnder(RECORDS + "/cluster")).isEqualTo(files);
+  }
+
+  @Test
+  void damagedRecordsAreRefused() {
+    serve();
+    List.of(1, 2, 3).forEach(id -> ask(adding(id)));
+    cluster.machines().forEach(CountingCluster::takeAway);
+    List<String> log =
+        world.shared().filesUnder(RECORDS).stream()
+            .filter(it -> it.matches(".*/\\w{16}-\\w{16}"))
+            .toList();
+    byte[] last = world.shared().read(log.getLast()).orElseThrow();
+
+    world.shared().put(log.getLast(), Arrays.copyOf(last, last.length - 1));
+    assertThat(takeOver()).contains("is damaged");
+    last[last.length / 2] ^= 1;
+    world.shared().put(log.getLast(), last);
+    assertThat(takeOver()).contains("is damaged");
+    world.shared().lose(log.getLast());
+    world.shared().lose(log.get(1));
+    assertThat(takeOver()).contains("file number 1 of the records is missing");
+  }
+
+  private void serve() {
+    submit(spec(List.of("--input", "input")).withStore(STORE));
+    call("job", new TableRequest.Update(1, 100, new TableRequest.NamedId("first")));
+  }
+
+  private static Request.Call adding(int id) {
+    return callOf("job", new TableRequest.Update(1, 1, new TableRequest.NamedId("id" + id)));
+  }
+
+  private Machine leader() {
+    return cluster.controllers().getFirst();
+  }
+
+  /** Returns the name of the records, or why they cannot be had. */
+  private String takeOver() {
+    SimulatedProcess process = world.addMachine("operator").boot();
+    List<String> outcome = new ArrayList<>();
+    process.start(
+        "from-store",
+        () -> {
+          try {
+            Optional<Inheritance> found = Inheritance.find(process.files(), STORE, "");
+            found.orElseThrow().passTo("heir");
+            outcome.add(found.get().records().name());
+          } catch (IOException e) {
+            outcome.add(e.toString());
+          }
+        });
+    await(() -> !outcome.isEmpty());
+    return outcome.getFirst();
+  }
+
+  private TableReply valueInHeir(long key) {
+    cluster.machines().forEach(CountingCluster::takeAway);
+    Cluster heir = new Cluster(world, ClusterShape.plain(3), "heir", STORE, takeOver());
+    heir.offer("job", () -> SERVING);
+    List<Reply> answers = new ArrayList<>();
+    new SimulatedClient(heir, "later-client", 10 * SECOND)
+        .ask(callOf("job", new TableRequest.Get(key)), answers::add);
+    await(() -> !answers.isEmpty());
+    assertThat(answers.getFirst()).isInstanceOf(Reply.Served.class);
+    return TableReply.CODEC.decode(((Reply.Served) answers.getFirst()).replies().getFirst());
+  }
+}
