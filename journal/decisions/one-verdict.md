@@ -44,7 +44,7 @@ A copy of the code computed both at every decision, in 3,680 seeds of eight rang
 No seed reached the two stricter rules for new files, which are the first two leads below. So each has a directed test.
 
 One seed of those broke `SavedMeansDurable`, for a reason that both rules shared. Two holders had lost their disks, and the third was still waiting for a dial that the controller's last process had taken.
-The serving job went back to its store, which lost nothing acknowledged. `Readiness` now waits for such a holder there too, as it did when no holder was in reach. That has no directed test.
+The serving job went back to its store, which lost nothing acknowledged. `Readiness` now waits for such a holder there too, as it did when no holder was in reach. The first fix only put the turn off until that holder had returned, which its test in `ThreeDisksTest` showed.
 
 ## The leads
 

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Set;import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Controller;
@@ -66,6 +66,23 @@ public class ThreeDisksTest extends ServingCluster {
   }
 
   @Test
+  void jobDoesNotTurnToItsStoreWhileTheLastHolderMayBeDiallingARestartedController() {
+    serve(spec(3).withStore(World.SHARED + "/store"));
+    world.eventQueue().runFor(2 * SECOND);
+    List<Manifest.SavedFile> recorded = new ArrayList<>();
+    onCheckpoint(manifest -> recorded.addAll(manifest.files()));
+    cluster.machines().forEach(Machine::kill);
+    replaceDisks(worker(0), worker(2));
+    cluster.controllers().forEach(cluster::start);
+    world.eventQueue().runFor(25 * SECOND);
+
+    cluster.start(worker(1));
+
+    assertThat(get("job")).isEqualTo(updates);
+    assertThat(recorded).isNotEmpty().noneMatch(Manifest.SavedFile::isShared);
+  }
+
+  @Test
   void deadWorkerCountsUnderAnyLeaderUntilItIsDrained() {
     serve(spec(3));
     worker(2).kill();
@@ -115,19 +132,8 @@ public class ThreeDisksTest extends ServingCluster {
               client.ask(new Request.Drain(cluster.nameOf(machine)), drains::add);
             }
           }
-
-          @Override
-          public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
-            puts.forEach(
-                (key, value) -> {
-                  if (key.startsWith("checkpoint-") && !drains.isEmpty()) {
-                    Wire.decode(Manifest.class, value)
-                        .files()
-                        .forEach(file -> holders.addAll(file.holders()));
-                  }
-                });
-          }
         });
+    onCheckpoint(manifest -> manifest.files().stream().filter(_ -> !drains.isEmpty()).forEach(file -> holders.addAll(file.holders())));
     // The writer then puts its file on the worker outside the job.
     Runnable freeSpace = worker(0).disk().health().fill();
 
@@ -174,6 +180,15 @@ public class ThreeDisksTest extends ServingCluster {
 
   private Request nextUpdate() {
     return callOf("job", new TableRequest.Update(1, 1, new TableRequest.NamedId("id" + updates++)));
+  }
+
+  private void onCheckpoint(Consumer<Manifest> action) {
+    world.addObserver(new Observer() {
+      @Override
+      public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+        puts.forEach((key, value) -> { if (key.startsWith("checkpoint-")) { action.accept(Wire.decode(Manifest.class, value)); } });
+      }
+    });
   }
 
   private List<String> newestHolders() {

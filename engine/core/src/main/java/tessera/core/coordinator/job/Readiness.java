@@ -118,9 +118,7 @@ final class Readiness {
   }
 
   private Optional<String> awaitHoldersOrDiscard() {
-    if (unreadable.isPresent() && holderMayBeDialling()) {
-      return Optional.of("waiting for its workers to return");
-    } else if (unreadable.isPresent()
+    if (unreadable.isPresent()
         && fallback.replace(unreadable.get()) == StoreFallback.Outcome.READING) {
       return unreadable.map(Readiness::readingTheStore);
     }
@@ -187,7 +185,7 @@ final class Readiness {
    */
   boolean keepWaitingOrDiscard(String why) {
     hasReloaded = true;
-    unreadable = Optional.of(why).filter(_ -> metadata.isIrreplaceable());
+    unreadable = Optional.of(why).filter(_ -> metadata.isIrreplaceable() && !holderMayBeDialling());
     return waitOrDiscard(why);
   }
 
