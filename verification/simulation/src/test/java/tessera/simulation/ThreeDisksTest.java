@@ -7,7 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;import java.util.function.Consumer;
+import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Controller;
@@ -133,7 +134,11 @@ public class ThreeDisksTest extends ServingCluster {
             }
           }
         });
-    onCheckpoint(manifest -> manifest.files().stream().filter(_ -> !drains.isEmpty()).forEach(file -> holders.addAll(file.holders())));
+    onCheckpoint(
+        manifest ->
+            manifest.files().stream()
+                .filter(_ -> !drains.isEmpty())
+                .forEach(file -> holders.addAll(file.holders())));
     // The writer then puts its file on the worker outside the job.
     Runnable freeSpace = worker(0).disk().health().fill();
 
@@ -183,12 +188,18 @@ public class ThreeDisksTest extends ServingCluster {
   }
 
   private void onCheckpoint(Consumer<Manifest> action) {
-    world.addObserver(new Observer() {
-      @Override
-      public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
-        puts.forEach((key, value) -> { if (key.startsWith("checkpoint-")) { action.accept(Wire.decode(Manifest.class, value)); } });
-      }
-    });
+    world.addObserver(
+        new Observer() {
+          @Override
+          public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
+            puts.forEach(
+                (key, value) -> {
+                  if (key.startsWith("checkpoint-")) {
+                    action.accept(Wire.decode(Manifest.class, value));
+                  }
+                });
+          }
+        });
   }
 
   private List<String> newestHolders() {
