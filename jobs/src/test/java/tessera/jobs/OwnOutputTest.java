@@ -164,14 +164,29 @@ class OwnOutputTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"dialects", "crc32c", "bytes", "files"})
+  @ValueSource(strings = {"none", "dialects", "crc32c", "bytes", "files"})
   void markersOfEarlierReleasesStateTheDialectToo(String firstOmitted) {
-    put("links.csv", ringOf(List.of("\"Heroes\"", "#1")));
-    save("out", Components::new, "--input links.csv --no-header --ids text");
-    edit("out/_SUCCESS", json -> json.replaceFirst(",\"" + firstOmitted + "\".*}", "}"));
+    List<String> ids = List.of("\"Heroes\"", "\"#1\"", "#top", "a ");
+    put("odd.csv", ringOf(ids));
+    put("all.csv", ringOf(ids) + ringOf(List.of("a", "Heroes", "#1", "top")));
+    String odd = "--input odd.csv --no-header --ids text --output-format tsv";
+    String all = "--input all.csv --no-header --ids text";
+    save("labels", Components::new, odd);
+    save("ranks", PageRank::new, odd);
+    for (String marker : List.of("labels/_SUCCESS", "ranks/_SUCCESS")) {
+      edit(marker, json -> json.replaceFirst(",\"" + firstOmitted + "\".*}", "}"));
+    }
+    String eachPart =
+        files.keySet().stream()
+            .filter(name -> name.startsWith("labels/part-"))
+            .collect(joining(" --input "));
 
-    assertThat(run(PageRank::new, "--input out --ids text").byKey())
-        .containsOnlyKeys("\"Heroes\"", "#1");
+    for (String input : List.of("labels", "labels/part-*", eachPart)) {
+      assertThat(run(PageRank::new, "--ids text --input " + input).byKey()).containsOnlyKeys(ids);
+    }
+    assertThat(run(PageRank::new, all + " --seeds ranks/part-*").byKey())
+        .allSatisfy(
+            (id, rank) -> assertThat(Double.parseDouble(rank) > 0).isEqualTo(ids.contains(id)));
   }
 
   @ParameterizedTest
