@@ -18,6 +18,8 @@ It sees exactly the same after a power loss that costs two disks, so it must wai
 | **Leases count once the known workers are back** | Chosen, as before. No state that waited now goes on, except by the proof above |
 | Wait too when every disk is new | Each moved, copied or restored cluster would stop, though an operator has just put it there. It waits for its known workers, as before |
 
+The first version asked for an operator after two controllers had only got new addresses, since the records name each disk by its address. A case that puts proxies between controllers showed that. Such a leader now waits only for its known workers, as before.
+
 **A hole in the leases.** They prove that no write was missed since they were given, and were taken to cover all time. Two empty controllers join an outdated third, give it leases, and one of them restarts: the third then had its proof.
 Waiting for the workers had hidden that. A lease now names the disks that gave it, and counts only if the records know those (`LEASE_OF_ANY_DISKS`).
 

@@ -61,7 +61,7 @@ record DiskCheck(boolean intact, boolean needsOperator, List<String> workers) {
             .anyMatch(disks::includeAMajority);
     boolean readdressed =
         new Disks(disk -> known.controllers().containsValue(disk.getValue()), count)
-            .includeAMajority(voting);
+            .areIntact(voting, provenance);
     boolean explained = leased || readdressed || disks.areAllNew(voting, provenance.values());
     return unnamed
         ? new DiskCheck(
