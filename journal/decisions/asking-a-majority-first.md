@@ -23,3 +23,11 @@ Executors do not ask: they follow their worker's list.
 
 **On an outside ZooKeeper** one controller is enough to lead, so a majority cannot be demanded. The others get a second to object, or less if they refuse connections.
 
+**The cost.** Eleven alternating runs of `status` on a local cluster of three controllers, on three cores of a busy machine:
+
+| Milliseconds: least, median, most | Before | After |
+|---|--:|--:|
+| The command | 536, 572, 663 | 547, 566, 680 |
+| Python's first call | 17, 21, 27 | 29, 35, 49 |
+
+Python asks again when it opens a connection more than 5 s after the last answer of a majority.
