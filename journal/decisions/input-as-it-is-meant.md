@@ -1,6 +1,6 @@
 # Reading input as it is meant, or refusing it
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing, except that [dialects are now bound once](bound-dialects.md).
 
 ## The problem
 

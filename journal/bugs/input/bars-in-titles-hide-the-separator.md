@@ -1,6 +1,6 @@
 # Bars in titles hid the separator
 
-Date: 2027-01-09. Status: fixed where the lines can tell.
+Date: 2027-01-09. Status: fixed.
 
 **Found** as a lead of an independent check of the clients, and confirmed by a test. `url|url|title` was split at the spaces of titles that had differing numbers of bars. So were lines with commas or semicolons, and with other text ids.
 
@@ -9,7 +9,7 @@ Date: 2027-01-09. Status: fixed where the lines can tell.
 **Fix.** It is enough that it joins two URLs at a line's start. To choose it for other ids too [was undone](commas-in-sources-become-the-separator.md). Such lines are now refused if one has the sign after its first word, unless their second words are URLs or hold the sign as the first do.
 A test of that showed the opposite mistake: `com,a,www)/ http://b/ Home` was split at its commas if all lines had equally many. A URL as the second word now speaks for spaces.
 
-**What is left.** If no bar follows the first word, `b|c|News|Sport of today` has the shape of `u2|fr|app|beta item2 Hat`, a source, a target and a text. Nothing can tell them apart, and every release reads the second rightly, so both are split at spaces. `titlesAfterAnyTwoIdsMayHoldTheSeparator` shows it.
+**Since 2027-01-10,** with [bound dialects](../../decisions/bound-dialects.md), lines that both bars and spaces fit are refused. `b|c|News|Sport of today` has the shape of `u2|fr|app|beta item2 Hat`, so both need `--separator` (`titlesAfterAnyTwoIdsMayHoldTheSeparator`).
 
 **Test.** In `AmbiguousTextTest`: `titlesAfterTwoUrlsMayHoldTheSeparator`, `titlesThatHoldTheSeparatorAfterTwoTextIdsNeedAnOption` and `textAfterTwoIdsWithCommasMayHoldCommas`, seen to fail without the fix.
 

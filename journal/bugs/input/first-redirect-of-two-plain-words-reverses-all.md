@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed.
 
 **Test.** `AmbiguousTextTest.firstRedirectMayHaveWordsForNewAndOld`, and the case of this name.
 
-**Cost.** With text ids, `New URL,Original Path` and `new_path,path` are refused. `new-item,old-article` has the shape of `Final_Fantasy,Original_Sin`, so it is read in order again. `headerOfUnlikeNamesWithTheNewIdFirstIsKnownAboveTextIds` shows that, and is expected to fail.
+**Since 2027-01-10,** with [bound dialects](../../decisions/bound-dialects.md), a header with other names than the published ones, such as `new-item,old-article`, needs `--redirects-columns`, and so does `Final_Fantasy,Original_Sin` (`redirectsUnderOtherNamesNeedTheirColumnsStated`).

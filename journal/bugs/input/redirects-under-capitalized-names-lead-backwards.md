@@ -12,3 +12,5 @@ If the newer comes first, and the other words are the same but unknown, the line
 **Test.** In `AmbiguousTextTest`: `redirectsLeadFromTheOldColumnToTheNew`, `newBeforeOldAmongUnknownWordsIsAHeaderOnlyIfItCannotBeARedirect` and `redirectsWithTwoPossibleStartsAreRefused`, seen to fail without the fix, and the case of this name.
 
 **Cost.** With text ids, `newSku,oldSku` must be renamed, and a first redirect such as `New_Delhi Delhi` needs the line `from to` above it. Names with digits or slashes, or in another language, give no direction, and are read in order.
+
+**Since 2027-01-10,** with [bound dialects](../../decisions/bound-dialects.md), only published names choose the direction. The tests are `redirectsLeadFromTheOldColumnToTheNew` and `redirectsUnderOtherNamesNeedTheirColumnsStated`.

@@ -1,6 +1,6 @@
 # Row numbers without a header were read as sources, or as a dimension
 
-Date: 2027-01-09. Status: fixed where the lines can tell.
+Date: 2027-01-09. Status: fixed.
 
 **Found** by reading the parsers. `row,source,target` passed for `source,target,weight`, and `row,x,y` for a vector of three dimensions.
 
@@ -15,5 +15,4 @@ Vectors are refused from 20 lines on, or sooner if all the other numbers have fr
 
 **Cost.** A graph with one link a page, in order, and integer weights that look like its ids, needs `--columns 0,1,2`. In a job without weights, any such graph with unequal integer weights does. So do vectors whose first dimension counts up.
 
-**What is left.** `0 1 2` and `1 2 3` are both a weighted path and a numbered one, so no rule can tell. To refuse them in a job that uses or saves weights would refuse every weighted path, ring and tree that is written in order, which `shortWeightedGraphsWithOneLinkForEachPageAreRead` demands. There they are read as weighted (`rowNumbersOfAShortPathAreNotTakenForSources`, which is expected to fail).
-Numbered links whose first 64 all lead to one page other than 0 look like equal weights, in any job (`rowNumbersOfLinksToOnePageAreNotTakenForSources`, also expected to fail).
+**Since 2027-01-10,** with [bound dialects](../../decisions/bound-dialects.md), `Doubts` refuses any first column that may be a key, whether or not it counts, and equal weights too (`threeWholeNumbersWhoseFirstMayBeAKeyNeedTheirColumnsStated`). In a job that asks for weights, `0 1 2` has one reading.

@@ -212,7 +212,9 @@ class ExportedFilesTest {
 
   @Test
   void edgesAndSeedsHaveTheSameCommentsWithAnySeparator() {
-    tester.file("links", "a;#b\n#b;c\n").file("seeds", "# chosen today\n#id;weight\na;1\n#b;3\n");
+    tester
+        .file("links", "a;#b\n".repeat(9000) + "#b;c\n")
+        .file("seeds", "# chosen today\n#id;weight\na;1\n#b;3\n");
     var result =
         tester.run(
             PageRank::new,

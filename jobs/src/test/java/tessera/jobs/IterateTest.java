@@ -178,7 +178,7 @@ class IterateTest {
     StringBuilder state = new StringBuilder("--state x=0");
     List<String> expected = new ArrayList<>();
     for (int id = 0; id < values.length; id++) {
-      links.append((id + " " + id + " 1\n").repeat(2));
+      links.append((id + " " + id + " 1.0\n").repeat(2));
       state.append(" + if(id == %d, %s, 0)".formatted(id, values[id]));
       expected.add(id + " " + 4 * values[id]);
     }

@@ -111,9 +111,29 @@ class ListsOfIdsTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "a b~#top a, odd",
+    "a b~#top a, odd --rows",
+    "#src dst~#top a~a b, odd",
+    "a b~#top a, links --changes odd"
+  })
+  void aCommentAmongTheFirstLinksThatCouldBeOneNeedsAnOption(String text, String input) {
+    tester.file("links", "a b\n").file("odd", text.replace('~', '\n'));
+
+    assertThatThrownBy(() -> rank(input + " --ids text"))
+        .hasMessageContainingAll("#top a", "--comment");
+    assertThat(rank(input + " --ids text --no-header --comment %").byKey())
+        .containsKeys("a", "b", "#top");
+    assertThat(rank(input + " --ids text --comment #").byKey()).containsOnlyKeys("a", "b");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"odd", "odd --rows", "links --changes odd", "links --vertices listed"})
   void aCommentThatCouldBeAPageGetsANote(String input) {
-    tester.file("links", "# from to\na b\n").file("odd", "a b\n#top a\n").file("listed", "#top\n");
+    tester
+        .file("links", "# from to\na b\n")
+        .file("odd", "a b\n".repeat(9000) + "#top a\n")
+        .file("listed", "#top\n");
     JobResult result = rank(input + " --ids text");
     assertThat(result.byKey()).containsOnlyKeys(List.of("a", "b"));
     assertThat(result.notes()).anyMatch(note -> note.contains("as comments"));

@@ -211,7 +211,7 @@ class SavedGraphTest {
     "src dst note, spam, --header"
   })
   void linkIsSavedThoughNoJobCouldUseItsWeight(String header, String weight, String option) {
-    tester.file("links", header + "\n1 2 " + weight + "\n2 3 1\n3 1 1\n1 3 1\n");
+    tester.file("links", header + "\n1 2 " + weight + "\n1 3 1\n2 3 1\n3 1 1\n");
     String[] options = {"--input=links", option, "--max-bad-records=9"};
     save("graph", options);
     assertThat(tester.run(PageRank::new, "--input=graph").lines())

@@ -89,7 +89,7 @@ class ColumnsAndCsvTest {
   void textIdsAreAnyBytesAndACommentMustStartItsLine() throws IOException {
     String text = "PAR1 BZh9#x\r~#a b~ #a\t\t\u00ff\0\r\u000b 2~~ \t~" + "x".repeat(16384) + " y";
     for (int splitBytes : new int[] {1, 7, 1 << 20}) {
-      assertThat(texts("a", "", text, splitBytes).lines())
+      assertThat(texts("a", "--comment #", text, splitBytes).lines())
           .containsExactly(
               "PAR1|BZh9#x|1.0", "#a|\u00ff\0\r\u000b|2.0", "x".repeat(16384) + "|y|1.0");
     }

@@ -439,7 +439,7 @@ abstract sealed class EdgeRecords implements RecordSink
   @Override
   public List<String> adviceFor(String line) {
     List<String> advice = new ArrayList<>();
-    String[] values = line.substring(1, line.length() - 1).strip().split("[ \t,]+", -1);
+    String[] values = line.substring(1, line.length() - 1).strip().split("([ \t,;|]|\\\\x01)+", -1);
     if (this instanceof NumericEdgeRecords && !line.matches("\"[-0-9.\\s,]*\"")) {
       advice.add(
           kind.areEdges() || kind == Columns.VERTICES
@@ -450,7 +450,9 @@ abstract sealed class EdgeRecords implements RecordSink
       advice.add("if there are other columns, choose source, target and weight with --columns");
       advice.add("if each line is a page and all its targets, add --rows");
     }
-    if (kind.areEdges() && joined == null && values.length != 2 && line.contains("://")) {
+    if (kind.areEdges()
+        && joined == null
+        && (values.length < 2 || values[values.length - 1].isEmpty())) {
       advice.add("if one field holds all of a page's targets, add --list-separator");
     }
     return advice;

@@ -28,6 +28,30 @@ public final class ByteSearch {
     return position;
   }
 
+  /**
+   * The first place that has the first three bytes of a pattern, or all of a shorter one; or an
+   * index from {@code limit} on. It may load two more bytes than other searches.
+   */
+  static int indexOfStart(byte[] text, int from, int limit, byte[] pattern) {
+    int second = Math.min(1, pattern.length - 1);
+    int third = Math.min(2, pattern.length - 1);
+    long firsts = ONES * (pattern[0] & 0xff);
+    long seconds = ONES * (pattern[second] & 0xff);
+    long thirds = ONES * (pattern[third] & 0xff);
+    int position = from;
+    for (; position < limit; position += Long.BYTES) {
+      long differing =
+          (Bytes.getLong(text, position) ^ firsts)
+              | (Bytes.getLong(text, position + second) ^ seconds)
+              | (Bytes.getLong(text, position + third) ^ thirds);
+      long found = below(differing, 1);
+      if (found != 0) {
+        return position + firstOf(found);
+      }
+    }
+    return position;
+  }
+
   /** The first space or control character. */
   static int indexOfSpaceOrControl(byte[] text, int from) {
     for (int position = from; ; position += Long.BYTES) {

@@ -10,6 +10,8 @@ import tessera.core.input.Dialect.Splitting;
  * and those that start with the comment sign are skipped.
  */
 final class DelimitedLines implements LineParser {
+  private static final String WHOLE_QUOTES = "no tab within quotes (--csv reads those)";
+
   private final Selection selection;
   private final int[] columns;
   private final Splitting splitting;
@@ -21,6 +23,7 @@ final class DelimitedLines implements LineParser {
   private final boolean hasMarkers;
   private final boolean trim;
   private final boolean unquotes;
+  private final boolean refusesCutQuotes;
   private final boolean checksComments;
   private final RecordSink sink;
   private final BadRecordLog log;
@@ -47,6 +50,7 @@ final class DelimitedLines implements LineParser {
         dialect.padded()
             && !input.rules.isEarlier()
             && content.kind() != Content.Kind.LITERAL_PROSE;
+    refusesCutQuotes = unquotes && content.areLinks() && splitting != Splitting.BLANKS;
     checksComments = !input.rules.isEarlier() && sink.checksComments();
     this.log = log;
     this.sink = sink;
@@ -81,10 +85,11 @@ final class DelimitedLines implements LineParser {
       }
       return next;
     }
-    if (!selection.accepts(fields.count)) {
+    boolean cutsQuotes = refusesCutQuotes && cutsQuotes(text);
+    if (cutsQuotes || !selection.accepts(fields.count)) {
       // The sink may reject earlier records, which must be logged first.
       batch.flush();
-      log.addText(base + start, selection.layout(), text, start, next);
+      log.addText(base + start, cutsQuotes ? WHOLE_QUOTES : selection.layout(), text, start, next);
       return next;
     }
     // In this order, since an empty string in quotes is no null.
@@ -94,6 +99,23 @@ final class DelimitedLines implements LineParser {
     }
     batch.addLine(base + start, start, next, fields);
     return next;
+  }
+
+  /** Whether one field only opens a quote, and a later one only closes it. */
+  private boolean cutsQuotes(byte[] text) {
+    boolean open = false;
+    for (int field = 0; field < fields.count; field++) {
+      int start = fields.starts[field];
+      int last = fields.ends[field] - 1;
+      if (start > last) {
+        continue;
+      } else if (open && text[last] == '"' && (start == last || text[start] != '"')) {
+        return true;
+      }
+      open |=
+          text[start] == '"' && ByteSearch.indexOf(text, start + 1, last + 1, (byte) '"') > last;
+    }
+    return false;
   }
 
   private void unquote(byte[] text) {

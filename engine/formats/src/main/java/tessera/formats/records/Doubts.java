@@ -93,9 +93,45 @@ record Doubts(
     }
   }
 
+  /**
+   * With or without a header. A source such as {@code #top} would vanish with its links, but it
+   * would be out of place among URLs or numbers.
+   */
+  void refuseCommentsLikeLinks() {
+    Content content = sink.content();
+    if (!isFirst
+        || !content.areLinks()
+        || content.kind() == Kind.REDIRECTS
+        || content.numericIds()
+        || !settings.syntax().comment().isEmpty()) {
+      return;
+    }
+    List<List<String>> records = records().limit(FirstLines.SAMPLED).toList();
+    if (records.stream().map(List::getFirst).allMatch(id -> FirstLines.isUrl(id) || isDigits(id))) {
+      return;
+    }
+    head.commentsLikeIds()
+        .filter(line -> sink.naming(fieldsOf(line)) != Naming.KNOWN)
+        .filter(
+            line ->
+                content.kind() == Kind.ROWS
+                    || records.stream().anyMatch(record -> record.size() == fieldsOf(line).size()))
+        .findFirst()
+        .ifPresent(
+            line -> {
+              throw refusal(
+                  "the line \"%s\" may be a comment or a record; add --comment '#' if such lines are comments, or else --comment with a character that starts no line"
+                      .formatted(Printable.of(line)));
+            });
+  }
+
   private Stream<List<String>> records() {
-    int separator = sink.content().kind() == Kind.ROWS ? ' ' : dialect.separator();
-    return head.all().map(line -> FirstLines.fieldsOf(line, separator));
+    return head.all().map(this::fieldsOf);
+  }
+
+  private List<String> fieldsOf(String line) {
+    return FirstLines.fieldsOf(
+        line, sink.content().kind() == Kind.ROWS ? ' ' : dialect.separator());
   }
 
   private boolean mayBeHeader(List<List<String>> records, boolean detected) {
@@ -195,14 +231,14 @@ record Doubts(
     boolean repeats = false;
     for (Iterator<List<String>> lines = records().iterator(); lines.hasNext(); ) {
       List<String> line = lines.next();
-      if (line.size() < 2 || line.size() > 3 || line.contains("") || !isWhole(line.get(1))) {
-        if (sink.content().numericIds() || line.size() != 3 || line.contains("")) {
-          continue;
-        }
-        return;
-      } else if (line.size() == 2
-          || !isWhole(line.get(2))
-          || line.get(1).contains(".") != line.get(2).contains(".")) {
+      boolean isBad =
+          line.size() < 2
+              || line.size() > 3
+              || line.contains("")
+              || (sink.content().numericIds() && !isWhole(line.get(1)));
+      if (isBad) {
+        continue;
+      } else if (line.size() == 2 || !mayEndInId(line)) {
         return;
       }
       String earlier = seconds.put(line.get(0), line.get(1));
@@ -223,7 +259,8 @@ record Doubts(
 
   /**
    * A job that uses weights has asked for the third column. It is doubted only if every link would
-   * be a loop, or if the last two columns are as a list of links is, and of one range.
+   * be a loop of its own weight, or if the last two columns are as a list of links is, and of one
+   * range.
    */
   private static boolean endInLinks(List<List<String>> lines) {
     if (lines.size() < 2
@@ -237,7 +274,8 @@ record Doubts(
                 .mapToDouble(line -> Double.parseDouble(line.get(column)))
                 .max()
                 .orElse(0);
-    return lines.stream().allMatch(line -> line.get(0).equals(line.get(1)))
+    boolean loops = lines.stream().allMatch(line -> line.get(0).equals(line.get(1)));
+    return (loops && lines.stream().map(List::getLast).distinct().count() > 1)
         || (lines.size() >= FEWEST_KEYS_AMONG_WEIGHTS
             && greatest.applyAsDouble(2) >= greatest.applyAsDouble(1)
             && IntStream.range(1, lines.size())
@@ -245,6 +283,14 @@ record Doubts(
                     at ->
                         lines.get(at).get(1).equals(lines.get(at - 1).get(1))
                             && !lines.get(at).get(2).equals(lines.get(at - 1).get(2))));
+  }
+
+  /** An id is spelt as the one before it is, unless that is text after a number. */
+  private static boolean mayEndInId(List<String> line) {
+    return isWhole(line.get(2))
+        && (isWhole(line.get(1))
+            ? line.get(1).contains(".") == line.get(2).contains(".")
+            : isWhole(line.get(0)) && !line.get(2).contains("."));
   }
 
   private static boolean isWhole(String field) {

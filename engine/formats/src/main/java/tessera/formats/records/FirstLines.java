@@ -47,6 +47,14 @@ record FirstLines(String location, String text, int comment, boolean quotedBreak
         .map(line -> masked(line.substring(1)));
   }
 
+  /** The comments that start as the id {@code #top} does, with no blank or second sign. */
+  Stream<String> commentsLikeIds() {
+    return text.lines()
+        .filter(line -> line.length() > 1 && line.charAt(0) == comment)
+        .filter(line -> line.charAt(1) > ' ' && line.charAt(1) != comment)
+        .map(FirstLines::masked);
+  }
+
   private boolean isContent(String line) {
     return !line.isBlank() && line.charAt(0) != comment;
   }

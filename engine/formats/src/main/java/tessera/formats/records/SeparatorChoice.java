@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -84,8 +85,8 @@ record SeparatorChoice(
             .filter(line -> line >= 0)
             .min()
             .orElse(-1);
-    // If nothing fits, the first line is a bad record, and this only decides what is said of it.
-    return firstRecord < 0
+    // A first line that nothing fits is a bad record, and still speaks for the file's name.
+    return firstRecord < 0 || (firstRecord > 0 && named == ',' && has(first, ','))
         ? (has(first, named) ? named : afterName(first))
         : soleFit(fits, firstRecord);
   }
@@ -94,18 +95,20 @@ record SeparatorChoice(
     return fitted.stream().anyMatch(at -> has(lines.get(at), '\t'));
   }
 
-  private char soleFit(Map<Character, BitSet> fits, int firstRecord) {
+  private char soleFit(Map<Character, BitSet> fitted, int firstRecord) {
+    Function<Character, BitSet> fits = sign -> fitted.getOrDefault(sign, new BitSet());
     String first = lines.get(firstRecord);
-    List<Character> left = new ArrayList<>(fits.keySet());
-    left.removeIf(sign -> !fits.get(sign).get(firstRecord) || (sign == '\t' && !has(first, sign)));
+    List<Character> left = new ArrayList<>(fitted.keySet());
+    left.removeIf(
+        sign -> !fits.apply(sign).get(firstRecord) || (sign == '\t' && !has(first, sign)));
     if (named == ',' && left.contains(',')) {
       left.removeIf(sign -> sign == ' ' || first.indexOf(sign) > first.indexOf(','));
       // One tab may be part of a field.
       if (!TABS_BEFORE_COMMA.matcher(first).lookingAt()
-          && !exceeds(fits.get('\t'), fits.get(','))) {
+          && !exceeds(fits.apply('\t'), fits.apply(','))) {
         left.remove((Character) '\t');
       }
-    } else if (named == ',' && !left.contains('\t') && !fits.get(',').isEmpty()) {
+    } else if (named == ',' && !left.contains('\t') && !fits.apply(',').isEmpty()) {
       left.add(',');
     }
     if (left.contains('\t')) {
@@ -121,8 +124,8 @@ record SeparatorChoice(
     }
     // With chosen columns of text, blanks fit wherever tabs do, so that shows nothing.
     if (!(left.contains('\t') && content.choosesColumns() && !content.numericIds())) {
-      List<BitSet> rivals = left.stream().map(fits::get).toList();
-      prefer(left, sign -> rivals.stream().noneMatch(other -> exceeds(other, fits.get(sign))));
+      List<BitSet> rivals = left.stream().map(fits).toList();
+      prefer(left, sign -> rivals.stream().noneMatch(other -> exceeds(other, fits.apply(sign))));
     }
     prefer(left, sign -> any(line -> givesTwoUrls(line, sign)));
     prefer(left, sign -> content.kind() == Kind.VECTORS && endsInNumbers(first, sign));

@@ -28,7 +28,7 @@ import tessera.formats.records.Content.Kind;
  * first line has another {@link Shape}, and so another writer.
  */
 public final class TextBinding {
-  private static final Pattern STARTS_QUOTED = Pattern.compile("(?s)\"[^\"]*\"([ \t].*)?");
+  private static final Pattern STARTS_QUOTED = Pattern.compile("(?s)(\"[^\"]*+\")++([ \t].*)?");
   private static final Pattern ID_BEFORE_SEPARATOR = Pattern.compile("#[^#\\s]\\S*?[\001;|,]");
 
   private final String location;
@@ -90,9 +90,11 @@ public final class TextBinding {
         content.kind() == Kind.ROWS && !format.csv()
             ? ofRows(separator, header, records)
             : ofColumns(separator, header, records);
+    Doubts doubts = new Doubts(head, dialect, settings, sink, isFirst);
     if (!statesHeader()) {
-      new Doubts(head, dialect, settings, sink, isFirst).check(isDetected(lines, separator));
+      doubts.check(isDetected(lines, separator));
     }
+    doubts.refuseCommentsLikeLinks();
     return dialect;
   }
 
@@ -106,7 +108,9 @@ public final class TextBinding {
   }
 
   private char named() {
-    return format.csv() ? ',' : format.namedTsv() || content.hasProse() ? '\t' : ' ';
+    return format.csv() && !format.namedTsv()
+        ? ','
+        : format.namedTsv() || content.hasProse() ? '\t' : ' ';
   }
 
   private boolean statesHeader() {

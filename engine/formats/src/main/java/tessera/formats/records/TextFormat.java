@@ -254,6 +254,10 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     } else if (NULL_MARKER.matcher(bad.found).find()) {
       advice.add("\\N stands for null");
     }
+    if (reading.kind == InputKind.TEXT
+        && bad.found.chars().filter(each -> each == '"').count() % 2 == 1) {
+      advice.add("if quotes enclose tabs or line breaks, add --csv");
+    }
     if (sink.content().needsSeveralFields()) {
       otherSeparatorIn(bad.found, reading.dialect)
           .map(TextFormat::adviceOnSeparator)

@@ -130,10 +130,10 @@ final class TextWindow {
         && filled - cursor <= header.length + BYTE_ORDER_MARK_BYTES + 1;
   }
 
-  /** Among numbers, the header's first letter is seldom found at all. */
+  /** Few lines have the header's first letters, so this costs less than a look at each line. */
   private int findHeader(int last) {
     for (int line = cursor; line < last; ) {
-      int letter = ByteSearch.indexOf(buffer, line, last, header[0]);
+      int letter = ByteSearch.indexOfStart(buffer, line, last, header);
       if (letter >= last) {
         break;
       }

@@ -161,7 +161,12 @@ class PlainTextLinesTest {
     FileInput input =
         FileInput.from(
             new Arguments(
-                List.of("--input", file.toString(), "--max-bad-records=100000", "--no-header"),
+                List.of(
+                    "--input",
+                    file.toString(),
+                    "--max-bad-records=100000",
+                    "--no-header",
+                    "--comment=#"),
                 "/"));
     for (Split split : records.split(input, splitBytes)) {
       List<String> targets = new ArrayList<>();
