@@ -30,7 +30,7 @@ final class Census {
   private final Dataset dataset;
   private final Map<String, Member> live = new HashMap<>();
   private final Disks disks;
-  private final Map<SavedFile, FileCopies> counted = new IdentityHashMap<>();
+  private final IdentityHashMap<SavedFile, FileCopies> counted = new IdentityHashMap<>();
   private @Nullable Set<SavedFileName> recorded;
 
   Census(Store store, Dataset dataset, Safety.Data data) {

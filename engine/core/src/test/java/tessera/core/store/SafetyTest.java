@@ -291,7 +291,7 @@ class SafetyTest {
 
   private static Disks disks(String text) {
     Map<String, Disk> disks = new HashMap<>();
-    for (String each : text.split(" ")) {
+    for (String each : text.split(" ", -1)) {
       Kind kind = each.charAt(0) >= 'x' ? Kind.CONTROLLER : Kind.WORKER;
       disks.put(each.substring(0, 1), disk(kind, each.substring(1)));
     }
