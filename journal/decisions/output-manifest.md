@@ -35,6 +35,7 @@ One thread wrote 2 million lines to a store that discards them, old and new in t
 | A number and a rank | 127, 93, 87 ns | 84, 82, 80 ns |
 | A URL and a rank | 231, 149, 151 ns | 172, 110, 127 ns |
 
-**What is left.** An id with a tab is written as it is, and does not read back. Refusing it would fail a job for one odd URL, and an escape would change what users' jobs write with `add(String)`. Parquet holds it.
+**Ids with tabs** are written as they are. Refusing one would fail a job for one odd URL, and an escape would change what users' jobs write with `add(String)`.
+The first version left it at that, and the property test read `a<TAB>b c` back as a link from `a` to `b c`. Now the writer leaves an empty file beside such a staged part, the marker calls it `text-with-tabs`, and readers refuse it. The note is a file so that it outlasts an epoch, as the part does.
 
 **Tests.** `OwnOutputTest`, and the case `own-output-is-not-checked-against-its-manifest`.

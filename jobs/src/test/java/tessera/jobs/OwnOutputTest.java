@@ -126,6 +126,34 @@ class OwnOutputTest {
   }
 
   @Test
+  void textWithATabInAnIdIsWrittenButReadOnlyAsLines() {
+    put("links.csv", ringOf(List.of("a\tb", "c")));
+    String links = "--input links.csv --no-header --ids text";
+    JobTester crashing = new JobTester().workers(3).crashRuns(3);
+    files.forEach(crashing::file);
+    JobResult labels = crashing.run(Components::new, links.split(" "));
+    labels.fileNames().forEach(name -> files.put("out/" + name, labels.file(name)));
+
+    assertThat(labels.lines()).contains("c a\tb");
+    assertRefused(PageRank::new, "--input out --ids text", "--output-format parquet");
+    assertThat(run(WordCount::new, "--input out").lines()).contains("c 1");
+  }
+
+  @Test
+  void idsThatLookLikeAHeaderAreARecord() {
+    put("links.csv", linkOf("target", "source"));
+    save("out", Inlinks::new, "--input links.csv --no-header --ids text");
+    String part =
+        files.keySet().stream()
+            .filter(name -> name.contains("part-") && text(name).startsWith("source target"))
+            .findFirst()
+            .orElseThrow();
+
+    assertThat(run(PageRank::new, "--ids text --max-bad-records 1 --input " + part).byKey())
+        .containsOnlyKeys("source", "target");
+  }
+
+  @Test
   void onePartIsCheckedAlone() {
     saveLabels("text");
     files.remove("out/part-00001");

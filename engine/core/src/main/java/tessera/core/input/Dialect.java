@@ -2,6 +2,7 @@ package tessera.core.input;
 
 import java.util.List;
 import java.util.Optional;
+import tessera.protocol.Since;
 
 /**
  * How the lines of a text file are cut into fields. It is bound once for an input, and its splits
@@ -39,7 +40,10 @@ public record Dialect(
     /** As in release 0.1.0: at single tabs in a line that has enough, and otherwise at blanks. */
     TABS_IF_ENOUGH,
     /** At each separator outside quotes, as RFC 4180 says. */
-    CSV
+    CSV,
+    /** Nowhere, since its writer put tabs into fields of text, where they pass for separators. */
+    @Since(11)
+    AMBIGUOUS
   }
 
   /** What the first lines of files have in common if one writer wrote them. */

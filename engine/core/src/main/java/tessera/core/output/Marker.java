@@ -25,7 +25,8 @@ import tessera.core.spi.FileStore;
  *
  * @param bytes the length of each file
  * @param checksums the CRC-32C of each file in hexadecimal, or {@link #UNKNOWN}
- * @param dialects of each file: {@code text}, {@code tsv} or {@link #UNKNOWN}
+ * @param dialects of each file: {@code text}, {@code text-with-tabs}, {@code tsv} or {@link
+ *     #UNKNOWN}
  */
 public record Marker(
     String job,
@@ -37,6 +38,8 @@ public record Marker(
   public static final String NAME = "_SUCCESS";
 
   static final String UNKNOWN = "-";
+
+  static final String TEXT_WITH_TABS = "text-with-tabs";
 
   private static final String START = "{\"job\":\"";
 
@@ -53,8 +56,12 @@ public record Marker(
 
   private static final Map<String, Dialect> DIALECTS =
       Map.of(
-          "text", Dialect.stated(Splitting.TABS_IF_ANY, ' '),
-          "tsv", Dialect.stated(Splitting.TABS, '\t'));
+          "text",
+          Dialect.stated(Splitting.TABS_IF_ANY, ' '),
+          TEXT_WITH_TABS,
+          Dialect.stated(Splitting.AMBIGUOUS, ' '),
+          "tsv",
+          Dialect.stated(Splitting.TABS, '\t'));
 
   /** What is recorded about one file. */
   public record Part(
@@ -72,12 +79,8 @@ public record Marker(
     }
   }
 
-  /** Of files that a job has written, and so has named after their format. */
-  Marker(String job, long claim, List<String> files, List<Long> bytes, List<String> checksums) {
-    this(job, claim, files, bytes, checksums, files.stream().map(Marker::dialectOf).toList());
-  }
-
-  private static String dialectOf(String file) {
+  /** Of a file that a job has written, and so has named after its format. */
+  static String dialectOf(String file) {
     Matcher part = TEXT_PART.matcher(file);
     return !part.matches() ? UNKNOWN : part.group(1) == null ? "text" : "tsv";
   }

@@ -60,6 +60,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   static final String BIN = "_bin";
   private static final String OWNER = "_owner-";
   private static final String PLAN = "_plan-";
+  private static final String TABS = "_tabs-";
 
   /** An epoch is a stamp: a term, and then a small count in 38 bits. No date looks like that. */
   private static final String EPOCH = "[0-9a-f]*[048c]00[0-9a-f]{7}";
@@ -136,6 +137,12 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     return staged;
   }
 
+  /** Notes, for the marker, that a staged part of text has a tab within a field. */
+  public static void recordTabsIn(FileStore files, String part) throws IOException {
+    int name = part.lastIndexOf('/') + 1;
+    files.write(part.substring(0, name) + TABS + part.substring(name), new byte[0]);
+  }
+
   /** Keeps the CRC-32C of parts that have been staged, by their staged names. */
   public void recordChecksums(Map<String, Integer> checksums, long epoch) throws IOException {
     Checksums.record(files, staging(), checksums, epoch);
@@ -155,7 +162,15 @@ public record OutputDirectory(FileStore files, String location, long claim) {
             .map(name -> Optional.ofNullable(recorded.get(name)))
             .map(checksum -> checksum.map(Checksums::toHex).orElse(Marker.UNKNOWN))
             .toList();
-    Marker marker = new Marker(job, claim, List.copyOf(all.keySet()), bytes, checksums);
+    List<String> dialects =
+        all.entrySet().stream()
+            .map(
+                file ->
+                    lengths.containsKey(TABS + file.getValue())
+                        ? Marker.TEXT_WITH_TABS
+                        : Marker.dialectOf(file.getKey()))
+            .toList();
+    Marker marker = new Marker(job, claim, List.copyOf(all.keySet()), bytes, checksums, dialects);
     all.put(SUCCESS, write(SUCCESS, marker.encode(), epoch));
     // Listed after the marker was staged: whoever removes the owner entry later will see it.
     staged = files.list(staging());

@@ -91,7 +91,9 @@ public record EdgeSurvey(
     if (schema.format() == Schema.Format.JSON || sample.hasRecord) {
       FileInput settings = sampled.settings();
       boolean listsAreStated = !settings.syntax().listSeparator().isEmpty();
-      if (settings.columns().isEmpty() && settings.header() != FileInput.Header.NONE) {
+      if (settings.columns().isEmpty()
+          && settings.header() != FileInput.Header.NONE
+          && !sampled.hasStatedDialect()) {
         sample.refuseHeaders(schema.location());
       }
       notes.accept(

@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
+import tessera.core.input.Dialect.Splitting;
+import tessera.core.input.Split;
 import tessera.core.job.Glob;
 import tessera.core.output.Marker;
 import tessera.core.spi.FileStore;
@@ -122,6 +124,16 @@ final class Manifests {
     Optional<String> damage = part.damage(bytes);
     if (damage.isPresent()) {
       throw mismatch(directory, damage.get());
+    }
+  }
+
+  /** Throws if its fields are wanted, and its writer has said that they cannot be told apart. */
+  static void requireSplittable(Split split, Content content) {
+    if (content.kind() != Content.Kind.LINES
+        && split.dialect().filter(each -> each.splitting() == Splitting.AMBIGUOUS).isPresent()) {
+      throw new BadInputException(
+          split.location()
+              + ": an id or other field in it holds a tab, which text cannot tell from a separator; write it again with --output-format parquet");
     }
   }
 

@@ -97,6 +97,7 @@ public record RecordFiles(FileStore files) {
    */
   public Result read(Split split, RecordSink sink) throws IOException {
     sink.useRules(files.rules());
+    Manifests.requireSplittable(split, sink.content());
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
     Optional<OpenSplit> pinned = openVersion(split);

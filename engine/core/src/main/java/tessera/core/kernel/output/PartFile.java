@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.api.Row;
+import tessera.core.output.OutputDirectory;
 import tessera.core.spi.FileStore;
 import tessera.core.spi.OutputServices;
 import tessera.protocol.encoding.ByteWriter;
@@ -71,6 +72,11 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
   /** Throws if these bytes would not stay within their line. */
   void checkField(byte[] text, int offset, int length) {}
 
+  /** Whether a reader could take a part of a field for another. */
+  boolean hasTabInField() {
+    return false;
+  }
+
   /** This file, for lines that no kernel has checked: it refuses what a job's output would. */
   public final Output.Lines checked() {
     PartFile file = this;
@@ -129,6 +135,9 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
     FileStore.Writer whole = writer;
     if (whole == null) {
       return false;
+    }
+    if (hasTabInField()) {
+      write(_ -> OutputDirectory.recordTabsIn(files, location));
     }
     write(_ -> whole.commit());
     writer = null;

@@ -37,6 +37,9 @@ final class PartLines extends PartFile {
   private int lineStart;
   private int fields; // Counted up to two.
   private byte separator;
+  private boolean lineHasTab;
+
+  private boolean hasTabInField;
 
   private @Nullable OutputStream compressor;
 
@@ -57,8 +60,8 @@ final class PartLines extends PartFile {
 
   @Override
   public void addText(byte[] text, int offset, int count) {
-    if (separator == ' ' && hasSpace(text, offset, count)) {
-      separateWithTabs();
+    if (usualSeparator == ' ' && hasByteBelow(' ' + 1, text, offset, count)) {
+      noteBlanks(text, offset, count);
     }
     length = beginField();
     for (int done = 0; done < count; ) {
@@ -87,15 +90,18 @@ final class PartLines extends PartFile {
     }
   }
 
-  private static boolean hasSpace(byte[] text, int offset, int count) {
-    if (hasByteBelow(' ' + 1, text, offset, count)) {
-      for (int at = offset; at < offset + count; at++) {
-        if (text[at] == ' ') {
-          return true;
-        }
+  @Override
+  boolean hasTabInField() {
+    return hasTabInField;
+  }
+
+  private void noteBlanks(byte[] text, int offset, int count) {
+    for (int at = offset; at < offset + count; at++) {
+      lineHasTab |= text[at] == '\t';
+      if (text[at] == ' ' && separator == ' ') {
+        separateWithTabs();
       }
     }
-    return false;
   }
 
   /**
@@ -145,13 +151,13 @@ final class PartLines extends PartFile {
   @Override
   public void endLine() {
     makeRoom(2);
-    if (separator != usualSeparator) {
-      // Without declared columns, a lone field may be a whole line that the job has formatted.
-      if (fields == 1 && hasColumns) {
-        buffer[length++] = separator;
-      }
-      separator = usualSeparator;
+    // Without declared columns, a lone field may be a whole line that the job has formatted.
+    if (separator != usualSeparator && fields == 1 && hasColumns) {
+      buffer[length++] = separator;
     }
+    hasTabInField |= lineHasTab && (fields > 1 || hasColumns);
+    lineHasTab = false;
+    separator = usualSeparator;
     buffer[length++] = '\n';
     lineStart = length;
     fields = 0;
