@@ -213,7 +213,7 @@ final class Takeover {
         () -> {
           MissingStoreCopies.add(
               term, node.environment.scheduler(), node.settings.defaultStore().get());
-          InheritedJobs.turnToStore(term, node.environment.scheduler());
+          ImportedJobs.turnToStore(term, node.environment.scheduler());
           records.begin();
           lead(term);
         });

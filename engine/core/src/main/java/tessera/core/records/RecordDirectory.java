@@ -36,7 +36,7 @@ public record RecordDirectory(FileStore files, String store, String name) {
   private static final String NUMBER = "[0-9a-f]{16}";
 
   /** A leader deletes a log once it has begun the next, perhaps while it is being read. */
-  private static final int READ_ATTEMPTS = 3;
+  private static final int READ_ATTEMPTS = 20;
 
   /** The cluster that may add to the records. The generation rises whenever they are taken over. */
   public record Owner(long generation, String cluster) {}

@@ -40,8 +40,15 @@ import tessera.protocol.Wire;
  * nobody was told of and which are lost. So the lineage starts afresh, well beyond those.
  */
 public final class RecordImport {
-  /** Is in records that came from another cluster, until its workers have been written off. */
-  public static final String INHERITED = "records-inherited";
+  /**
+   * Is among the records from an import until their jobs have been adapted to it.
+   *
+   * @param sinceTerm see {@link Place}
+   * @param ofOtherCluster whether the workers that they name are gone for good
+   */
+  public record Imported(long sinceTerm, boolean ofOtherCluster) {
+    public static final String KEY = "records-imported";
+  }
 
   /** Its value says whether some of the controllers' own records have been replaced. */
   static final String IMPORTING = "records-importing";
@@ -135,11 +142,12 @@ public final class RecordImport {
     next.keySet().removeAll(Set.of(IMPORTING, Fork.SERVERS));
 
     Optional<Place> before = Place.in(next);
-    if (before.filter(place -> !place.owner().cluster().equals(cluster)).isPresent()) {
-      next.put(INHERITED, Wire.encode(Long.class, before.get().sinceTerm()));
-    }
     Volumes volumes = Volumes.above(List.of(records.store()), environment.files().mounts());
     long sinceTerm = before.map(Place::sinceTerm).orElse(root.term());
+    boolean ofOtherCluster = before.filter(it -> !it.owner().cluster().equals(cluster)).isPresent();
+    if (ofOtherCluster || !next.containsKey(Imported.KEY)) {
+      next.put(Imported.KEY, Wire.encode(Imported.class, new Imported(sinceTerm, ofOtherCluster)));
+    }
     var place =
         new Place(records.store(), records.name(), owner, Fork.idIn(next), volumes, sinceTerm);
     next.put(Place.KEY, Wire.encode(Place.class, place));
@@ -155,7 +163,8 @@ public final class RecordImport {
   /** The version changes last, with the write that removes the mark. */
   private void write(Map<String, byte[]> next) {
     Map<String, byte[]> own = metadata.initial();
-    List<String> last = List.of(Term.HEAD, Lineage.KEY, Place.KEY, KnownDisks.KEY, IMPORTING);
+    List<String> last =
+        List.of(Term.HEAD, Lineage.KEY, Place.KEY, KnownDisks.KEY, Imported.KEY, IMPORTING);
     Set<String> all = new TreeSet<>(own.keySet());
     all.addAll(next.keySet());
     List<String> differing = new ArrayList<>(all);

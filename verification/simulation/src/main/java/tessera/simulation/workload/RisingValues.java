@@ -68,6 +68,7 @@ public final class RisingValues {
     tables = before.map(each -> each.tables).orElseGet(ArrayList::new);
     tables.add(table);
     before.ifPresent(each -> each.replaced = true);
+    metOutage = before.filter(each -> each.metOutage).isPresent();
     cluster.offer(JOB, JAR, () -> RisingValues::serve);
     cluster.offer("rows", () -> RisingValues::writeRows);
   }

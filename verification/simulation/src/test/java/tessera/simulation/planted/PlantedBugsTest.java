@@ -283,6 +283,20 @@ class PlantedBugsTest {
               "EnoughWorkersStay",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
+              "a confirmation that does not wait for the records in the store",
+              "core/records/RecordLog",
+              "case STORED -> isOwner && isStored;",
+              "case STORED -> isOwner;",
+              "ConfirmedOutlivesTheCluster",
+              Simulation.FIRST_LOST_CLUSTER_SEED),
+          new PlantedBug(
+              "earlier leaders' records that stay in the store",
+              "core/records/RecordDirectory",
+              "if (term.name().compareTo(own) < 0) {",
+              "if (term.name().isEmpty()) {",
+              "RecordLogIsBounded",
+              Simulation.FIRST_LOST_CLUSTER_SEED),
+          new PlantedBug(
               "a repeated round that reads a worker before it has committed",
               "core/shuffle/RemoteReads",
               "|| read.uncommanded() > uncommanded",

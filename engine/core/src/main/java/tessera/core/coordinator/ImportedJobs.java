@@ -1,0 +1,56 @@
+package tessera.core.coordinator;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
+import tessera.core.records.RecordImport.Imported;
+import tessera.core.store.Manifest;
+import tessera.core.store.Membership;
+import tessera.core.store.StoreCopy;
+import tessera.protocol.spi.Scheduler;
+
+/**
+ * Adapts imported records to the workers that there are. Those of another cluster are gone, and
+ * this cluster's may have deleted a checkpoint for a later one whose record is lost. It may be
+ * repeated. Runs on the event loop.
+ */
+final class ImportedJobs {
+  private ImportedJobs() {}
+
+  static void turnToStore(Term term, Scheduler scheduler) {
+    term.inherited(Imported.KEY, Imported.class)
+        .ifPresent(each -> turnToStore(term, scheduler, each));
+  }
+
+  private static void turnToStore(Term term, Scheduler scheduler, Imported imported) {
+    Map<Long, Optional<Manifest>> copies = new HashMap<>();
+    term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class)
+        .values()
+        .forEach(each -> copies.put(each.dataset(), each.copy()));
+    for (JobMetadata job : JobMetadata.inherited(term, scheduler)) {
+      if (job.checkpoint.get().isEmpty() || !copies.containsKey(job.id)) {
+        continue;
+      }
+      Optional<Manifest> copy = copies.getOrDefault(job.id, Optional.empty());
+      if (copy.isPresent() && imported.ofOtherCluster()) {
+        term.convert(job.checkpoint.changeTo(copy.get()));
+      } else if (copy.isEmpty()
+          && job.savesInput()
+          && job.fromBackup.get().isEmpty()
+          && Term.of(job.id) >= imported.sinceTerm()) {
+        // It has confirmed nothing, so it begins again, as a batch job would by itself.
+        Term.Changes changes = new Term.Changes();
+        job.checkpoint.clear(changes);
+        job.historyPages.retain(List.of(), changes);
+        job.inputs.clear(changes);
+        job.listing.erase(changes);
+        term.convert(changes);
+      }
+    }
+    Term.Changes last = new Term.Changes().delete(Imported.KEY);
+    term.convert(imported.ofOtherCluster() ? last.delete(Membership.KEY).delete(Drains.KEY) : last);
+  }
+}
