@@ -25,7 +25,7 @@ A reader that meets a bad record checks the file first, so that damage is named 
 |---|---|
 | Quotes, as in CSV | `"Heroes"` would have to change too, so would every line of prose that a user's job writes, and all our text would need the slower reader of CSV |
 | No change, and the number of fields in the manifest | `Apollo 11 Apollo 11`, a page and its component, still has three readings |
-| **Tabs between the fields of a line that has a space in one** | Chosen. No id changes, nor any other line. `awk` sees the same words |
+| **Tabs between the fields of a line that has a space in an id** | Chosen. No id changes, nor any other line. `awk` sees the same words |
 
 A line stays in the buffer until its end, up to 16 MiB, since a later field may change its separators. Looking for spaces, and for line breaks, now goes a word at a time.
 One thread wrote 2 million lines to a store that discards them, old and new in turn, on a busy machine. The files had the same checksums, also with gzip and zstd.
@@ -35,7 +35,9 @@ One thread wrote 2 million lines to a store that discards them, old and new in t
 | A number and a rank | 127, 93, 87 ns | 84, 82, 80 ns |
 | A URL and a rank | 231, 149, 151 ns | 172, 110, 127 ns |
 
+**Only ids change a line,** and they are known by coming as bytes. At first any field did, and `ReplicaTest` showed that jobs pack several values into one `add(String)`. Such lines keep their bytes, and their parts are treated as below.
+
 **Ids with tabs** are written as they are. Refusing one would fail a job for one odd URL, and an escape would change what users' jobs write with `add(String)`.
-The first version left it at that, and the property test read `a<TAB>b c` back as a link from `a` to `b c`. Now the writer leaves an empty file beside such a staged part, the marker calls it `text-with-tabs`, and readers refuse it. The note is a file so that it outlasts an epoch, as the part does.
+The first version left it at that, and the property test read `a<TAB>b c` back as a link from `a` to `b c`. Now the writer leaves an empty file beside such a staged part, the marker calls it `text-with-blanks`, and readers refuse it. The note is a file so that it outlasts an epoch, as the part does.
 
 **Tests.** `OwnOutputTest`, and the case `own-output-is-not-checked-against-its-manifest`.

@@ -69,8 +69,9 @@ public record Output(
   /** What the part files hold, from {@code --output-format}. A job writes all the same way. */
   public enum Format {
     /**
-     * A line's fields with a space between them, or with tabs if one of them holds a space. A lone
-     * field of that kind is followed by a tab if the output declares its columns.
+     * A line's fields with a space between them. If one that was added as bytes, as ids are, holds
+     * a space, the line has tabs instead, and a lone field is followed by one if the output
+     * declares its columns.
      */
     TEXT,
     /** The same with a tab between them, so that a field may hold spaces, but no tab. */

@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.Job;
+import tessera.api.Output;
 import tessera.jobs.components.Components;
 import tessera.jobs.inlinks.Inlinks;
 import tessera.jobs.kmeans.KMeans;
@@ -137,6 +138,24 @@ class OwnOutputTest {
     assertThat(labels.lines()).contains("c a\tb");
     assertRefused(PageRank::new, "--input out --ids text", "--output-format parquet");
     assertThat(run(WordCount::new, "--input out").lines()).contains("c 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " --publish pairs"})
+  void stringWithASpaceKeepsItsLineAndIsSplitOnlyIfAskedFor(String publish) {
+    Job packing =
+        (tables, _) -> {
+          Output output = tables.output();
+          var write =
+              tables.kernel("write", own -> own.of(output).add(own.index()).add("7 0.5").endLine());
+          return controller -> controller.pass(write);
+        };
+    save("out", () -> packing, "--output-format text" + publish);
+
+    assertThat(text("out/part-00001")).isEqualTo("1 7 0.5\n");
+    assertRefused(PageRank::new, "--input out", "--separator space");
+    assertThat(run(PageRank::new, "--input out --separator space").byKey())
+        .containsOnlyKeys("0", "1", "7");
   }
 
   @Test

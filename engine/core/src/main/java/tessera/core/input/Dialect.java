@@ -41,7 +41,7 @@ public record Dialect(
     TABS_IF_ENOUGH,
     /** At each separator outside quotes, as RFC 4180 says. */
     CSV,
-    /** Nowhere, since its writer put tabs into fields of text, where they pass for separators. */
+    /** Nowhere, since its writer put blanks into fields of text, where they pass for separators. */
     @Since(11)
     AMBIGUOUS
   }

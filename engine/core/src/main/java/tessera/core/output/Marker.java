@@ -25,7 +25,7 @@ import tessera.core.spi.FileStore;
  *
  * @param bytes the length of each file
  * @param checksums the CRC-32C of each file in hexadecimal, or {@link #UNKNOWN}
- * @param dialects of each file: {@code text}, {@code text-with-tabs}, {@code tsv} or {@link
+ * @param dialects of each file: {@code text}, {@code text-with-blanks}, {@code tsv} or {@link
  *     #UNKNOWN}
  */
 public record Marker(
@@ -39,7 +39,7 @@ public record Marker(
 
   static final String UNKNOWN = "-";
 
-  static final String TEXT_WITH_TABS = "text-with-tabs";
+  static final String TEXT_WITH_BLANKS = "text-with-blanks";
 
   private static final String START = "{\"job\":\"";
 
@@ -58,7 +58,7 @@ public record Marker(
       Map.of(
           "text",
           Dialect.stated(Splitting.TABS_IF_ANY, ' '),
-          TEXT_WITH_TABS,
+          TEXT_WITH_BLANKS,
           Dialect.stated(Splitting.AMBIGUOUS, ' '),
           "tsv",
           Dialect.stated(Splitting.TABS, '\t'));

@@ -60,7 +60,7 @@ public record OutputDirectory(FileStore files, String location, long claim) {
   static final String BIN = "_bin";
   private static final String OWNER = "_owner-";
   private static final String PLAN = "_plan-";
-  private static final String TABS = "_tabs-";
+  private static final String BLANKS = "_blanks-";
 
   /** An epoch is a stamp: a term, and then a small count in 38 bits. No date looks like that. */
   private static final String EPOCH = "[0-9a-f]*[048c]00[0-9a-f]{7}";
@@ -137,10 +137,13 @@ public record OutputDirectory(FileStore files, String location, long claim) {
     return staged;
   }
 
-  /** Notes, for the marker, that a staged part of text has a tab within a field. */
-  public static void recordTabsIn(FileStore files, String part) throws IOException {
+  /**
+   * Notes, for the marker, that a staged part of text has a blank within a field that passes for a
+   * separator.
+   */
+  public static void recordBlanksIn(FileStore files, String part) throws IOException {
     int name = part.lastIndexOf('/') + 1;
-    files.write(part.substring(0, name) + TABS + part.substring(name), new byte[0]);
+    files.write(part.substring(0, name) + BLANKS + part.substring(name), new byte[0]);
   }
 
   /** Keeps the CRC-32C of parts that have been staged, by their staged names. */
@@ -166,8 +169,8 @@ public record OutputDirectory(FileStore files, String location, long claim) {
         all.entrySet().stream()
             .map(
                 file ->
-                    lengths.containsKey(TABS + file.getValue())
-                        ? Marker.TEXT_WITH_TABS
+                    lengths.containsKey(BLANKS + file.getValue())
+                        ? Marker.TEXT_WITH_BLANKS
                         : Marker.dialectOf(file.getKey()))
             .toList();
     Marker marker = new Marker(job, claim, List.copyOf(all.keySet()), bytes, checksums, dialects);

@@ -69,14 +69,26 @@ public final class RowEncoder extends TypedLines {
 
   @Override
   public void addText(byte[] utf8, int offset, int length) {
+    encodeText(utf8, offset, length);
+    if (file != null) {
+      file.addText(utf8, offset, length);
+    }
+  }
+
+  @Override
+  public void addString(byte[] utf8, int offset, int length) {
+    encodeText(utf8, offset, length);
+    if (file != null) {
+      file.addString(utf8, offset, length);
+    }
+  }
+
+  private void encodeText(byte[] utf8, int offset, int length) {
     ByteSink out = field(Type.TEXT);
     if (fields > 1) {
       out.writeVarint(length);
     }
     out.write(utf8, offset, length);
-    if (file != null) {
-      file.addText(utf8, offset, length);
-    }
   }
 
   @Override

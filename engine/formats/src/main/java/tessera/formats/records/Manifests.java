@@ -133,7 +133,7 @@ final class Manifests {
         && split.dialect().filter(each -> each.splitting() == Splitting.AMBIGUOUS).isPresent()) {
       throw new BadInputException(
           split.location()
-              + ": an id or other field in it holds a tab, which text cannot tell from a separator; write it again with --output-format parquet");
+              + ": a field in it holds a tab or a space, which text cannot tell from a separator; write it again with --output-format parquet, or add --separator space if all its blanks separate fields");
     }
   }
 

@@ -19,6 +19,14 @@ public abstract class TypedLines implements Output.Lines {
   /** The range has been checked. */
   public abstract void addText(byte[] utf8, int offset, int length);
 
+  /**
+   * Text that came as a string, and so may be prose or several values, where ids come as bytes. A
+   * file of text leaves the separators of its line alone.
+   */
+  public void addString(byte[] utf8, int offset, int length) {
+    addText(utf8, offset, length);
+  }
+
   @Override
   public final Output.Lines add(long value) {
     addNumber(Row.Type.INT64, value);
@@ -60,7 +68,8 @@ public abstract class TypedLines implements Output.Lines {
       throw refused(e);
     }
     byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-    return add(utf8, 0, utf8.length);
+    addString(utf8, 0, utf8.length);
+    return this;
   }
 
   @Override

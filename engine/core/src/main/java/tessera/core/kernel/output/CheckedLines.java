@@ -44,6 +44,11 @@ final class CheckedLines extends TypedLines {
   }
 
   @Override
+  public void addString(byte[] utf8, int offset, int length) {
+    next(Row.Type.TEXT).addString(utf8, offset, length);
+  }
+
+  @Override
   public void endLine() {
     run.checkRunning();
     requireWholeLine();

@@ -26,10 +26,12 @@ import tessera.protocol.rows.TypedLines;
 public final class ComparedPart extends TypedLines implements Closeable {
   private static final int LINES_BETWEEN_CHECKS = 4096;
 
-  // A held field starts with the ordinal of its type, and the end of a line with one more.
+  // A held field starts with the ordinal of its type, the end of a line with one more, and a string
+  // with two.
   private static final Row.Type[] TYPES = Row.Type.values();
   private static final int TEXT = Row.Type.TEXT.ordinal();
   private static final int END = TYPES.length;
+  private static final int STRING = END + 1;
 
   final PartFile file;
   private final KernelRun run;
@@ -87,11 +89,20 @@ public final class ComparedPart extends TypedLines implements Closeable {
 
   @Override
   public void addText(byte[] text, int offset, int length) {
+    add(TEXT, text, offset, length);
+  }
+
+  @Override
+  public void addString(byte[] text, int offset, int length) {
+    add(STRING, text, offset, length);
+  }
+
+  private void add(int kind, byte[] text, int offset, int length) {
     try {
       file.checkField(text, offset, length);
-      ByteBuffer room = begin(TEXT, hash(text, offset, length), Integer.BYTES + length);
+      ByteBuffer room = begin(kind, hash(text, offset, length), Integer.BYTES + length);
       if (room == null) {
-        file.addText(text, offset, length);
+        writeText(kind, text, offset, length);
       } else {
         room.putInt(length).put(text, offset, length);
       }
@@ -191,15 +202,23 @@ public final class ComparedPart extends TypedLines implements Closeable {
     }
   }
 
+  private void writeText(int kind, byte[] text, int offset, int length) {
+    if (kind == STRING) {
+      file.addString(text, offset, length);
+    } else {
+      file.addText(text, offset, length);
+    }
+  }
+
   private void write(ByteBuffer fields) {
     run.thread().checkAborted();
     while (fields.hasRemaining()) {
       int kind = fields.get();
       if (kind == END) {
         file.endLine();
-      } else if (kind == TEXT) {
+      } else if (kind == TEXT || kind == STRING) {
         int length = fields.getInt();
-        file.addText(fields.array(), fields.position(), length);
+        writeText(kind, fields.array(), fields.position(), length);
         fields.position(fields.position() + length);
       } else {
         file.addNumber(TYPES[kind], fields.getLong());

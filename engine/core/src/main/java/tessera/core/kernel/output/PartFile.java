@@ -73,7 +73,7 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
   void checkField(byte[] text, int offset, int length) {}
 
   /** Whether a reader could take a part of a field for another. */
-  boolean hasTabInField() {
+  boolean hasBlankInField() {
     return false;
   }
 
@@ -136,8 +136,8 @@ public abstract sealed class PartFile extends TypedLines implements Closeable
     if (whole == null) {
       return false;
     }
-    if (hasTabInField()) {
-      write(_ -> OutputDirectory.recordTabsIn(files, location));
+    if (hasBlankInField()) {
+      write(_ -> OutputDirectory.recordBlanksIn(files, location));
     }
     write(_ -> whole.commit());
     writer = null;

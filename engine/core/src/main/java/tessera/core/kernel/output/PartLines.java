@@ -13,7 +13,8 @@ import tessera.protocol.encoding.Decimal;
 
 /**
  * A part as text, perhaps compressed. Fields are never quoted. Where spaces separate them, a line
- * with a field that holds a space has tabs instead, so that it reads back the same.
+ * with an id that holds a space has tabs instead, so that it reads back the same. Any other blank
+ * within a field is noted for the manifest.
  */
 final class PartLines extends PartFile {
   private static final int BUFFER_BYTES = 128 << 10;
@@ -37,9 +38,9 @@ final class PartLines extends PartFile {
   private int lineStart;
   private int fields; // Counted up to two.
   private byte separator;
-  private boolean lineHasTab;
+  private boolean lineHasBlank;
 
-  private boolean hasTabInField;
+  private boolean hasBlankInField;
 
   private @Nullable OutputStream compressor;
 
@@ -60,8 +61,17 @@ final class PartLines extends PartFile {
 
   @Override
   public void addText(byte[] text, int offset, int count) {
+    add(text, offset, count, /* mayBeId= */ true);
+  }
+
+  @Override
+  public void addString(byte[] text, int offset, int count) {
+    add(text, offset, count, /* mayBeId= */ false);
+  }
+
+  private void add(byte[] text, int offset, int count, boolean mayBeId) {
     if (usualSeparator == ' ' && hasByteBelow(' ' + 1, text, offset, count)) {
-      noteBlanks(text, offset, count);
+      noteBlanks(text, offset, count, mayBeId);
     }
     length = beginField();
     for (int done = 0; done < count; ) {
@@ -91,15 +101,17 @@ final class PartLines extends PartFile {
   }
 
   @Override
-  boolean hasTabInField() {
-    return hasTabInField;
+  boolean hasBlankInField() {
+    return hasBlankInField;
   }
 
-  private void noteBlanks(byte[] text, int offset, int count) {
+  private void noteBlanks(byte[] text, int offset, int count, boolean mayBeId) {
     for (int at = offset; at < offset + count; at++) {
-      lineHasTab |= text[at] == '\t';
-      if (text[at] == ' ' && separator == ' ') {
+      boolean passesForSeparator = text[at] == '\t' || text[at] == separator;
+      if (passesForSeparator && text[at] == ' ' && mayBeId && !lineHasBlank && lineStart >= 0) {
         separateWithTabs();
+      } else {
+        lineHasBlank |= passesForSeparator;
       }
     }
   }
@@ -127,10 +139,6 @@ final class PartLines extends PartFile {
 
   /** No field of the line has had a space so far, so all its spaces are separators. */
   private void separateWithTabs() {
-    if (lineStart < 0) {
-      throw new BadInputException(
-          "a field holds a space after the first 16 MiB of its line, which a text file cannot show; add --output-format tsv");
-    }
     separator = '\t';
     for (int at = lineStart; at < length; at++) {
       buffer[at] = buffer[at] == ' ' ? separator : buffer[at];
@@ -155,8 +163,8 @@ final class PartLines extends PartFile {
     if (separator != usualSeparator && fields == 1 && hasColumns) {
       buffer[length++] = separator;
     }
-    hasTabInField |= lineHasTab && (fields > 1 || hasColumns);
-    lineHasTab = false;
+    hasBlankInField |= lineHasBlank && (fields > 1 || hasColumns);
+    lineHasBlank = false;
     separator = usualSeparator;
     buffer[length++] = '\n';
     lineStart = length;
