@@ -152,6 +152,7 @@ class FromStoreIT {
     return message;
   }
 
+  @SuppressWarnings("AnnotateFormatMethod") // Not worth a dependency on the annotations.
   private static ProcessBuilder command(String line, Object... values) {
     return Machine.tessera((Object[]) line.formatted(values).split(" ", -1));
   }

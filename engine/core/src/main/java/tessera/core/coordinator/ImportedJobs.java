@@ -35,7 +35,8 @@ final class ImportedJobs {
         continue;
       }
       Optional<Manifest> copy = copies.getOrDefault(job.id, Optional.empty());
-      if (copy.isPresent() && imported.ofOtherCluster()) {
+      // A job that has failed is left for its operator, to whom it has said what to do.
+      if (copy.isPresent() && imported.ofOtherCluster() && job.ending.get().isEmpty()) {
         term.convert(job.checkpoint.changeTo(copy.get()));
       } else if (copy.isEmpty()
           && job.savesInput()
