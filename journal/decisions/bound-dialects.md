@@ -54,5 +54,5 @@ Users pay with options. Headerless CSV or TSV of plain words needs `--no-header`
 
 ## What is left
 
-Between spaces, an unusual header above plain words is a link, as `a b` above `c d` must be. A source that starts with `#` below the first 32 KiB is a comment, with a note.
+Between spaces, an unusual header above plain words is a link, as `a b` above `c d` must be. A source that starts with `#` below the first 32 KiB, or among URLs or numbers, is a comment, with a note.
 Joined targets are doubted only in text and CSV, and only if they are URLs. In a list of values, `ColumnChoice` still tells ids from values by names such as `page`.

@@ -183,7 +183,7 @@ class PlainGraph:
 def write_edges(files, directory, edges, parts=3):
     size = -(-len(edges) // parts)
     for part in range(parts):
-        lines = (f"{a}\t{b}\t{weight}\n" for a, b, weight in edges[part * size:][:size])
+        lines = (f"{a}\t{b}\t{float(weight)}\n" for a, b, weight in edges[part * size:][:size])
         files.write(f"{directory}/{part}.tsv", "".join(lines).encode())
     return files.location(directory)
 

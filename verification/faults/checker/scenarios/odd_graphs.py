@@ -67,7 +67,7 @@ class Trial:
         self._input = ("--input", write_edges(self._files, name, graph.edges or [(7, 7, 1)]))
         # An empty input is refused.
         self._input += ("--where", '"2" < 0', "--columns", "0,1,2") * (not graph.edges)
-        self._input += ("--ids", "text") * isinstance(graph.vertices[0], str)
+        self._input += ("--ids", "text", "--no-header") * isinstance(graph.vertices[0], str)
         if graph.pages:
             self._input += ("--vertices", self._write("pages", [[page] for page in graph.pages]))
 

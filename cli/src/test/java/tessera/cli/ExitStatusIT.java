@@ -37,7 +37,9 @@ class ExitStatusIT {
   @Test
   void rowsThatCannotBeWrittenFailTheCommand() throws IOException {
     Files.writeString(work.resolve("urls.csv"), "a,\"spam 0.99\nb\"\n");
-    cluster.start("run", "pagerank", "--ids=text", "--input=urls.csv", "--publish=urls").succeeds();
+    cluster
+        .start("run", "pagerank", "--ids=text", "--input=urls.csv", "--no-header", "--publish=urls")
+        .succeeds();
 
     assertThat(cluster.start("table", "export", "urls", "--output=out").exitsWith(2).err())
         .contains("line break");

@@ -259,8 +259,16 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
       advice.add("if quotes enclose tabs or line breaks, add --csv");
     }
     if (sink.content().needsSeveralFields()) {
+      boolean mayBeBoundWrongly =
+          split.settings().syntax().separator().isEmpty()
+              && !sink.content().numericIds()
+              && line <= FirstLines.SAMPLED;
       otherSeparatorIn(bad.found, reading.dialect)
           .map(TextFormat::adviceOnSeparator)
+          .or(
+              () ->
+                  Optional.of("if another sign separates the fields, add --separator")
+                      .filter(_ -> mayBeBoundWrongly))
           .ifPresent(advice::add);
     }
     if (line == 1

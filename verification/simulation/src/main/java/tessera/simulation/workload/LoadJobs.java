@@ -65,7 +65,8 @@ final class LoadJobs {
     for (int edge = random.between(1, 60); edge > 0; edge--) {
       text.append(prefix).append(first + random.below(end - first)).append(' ');
       text.append(prefix).append(random.below(vertices)).append(' ');
-      text.append(random.between(1, 9)).append('\n');
+      // A few lines of three whole numbers could be a key and two ids.
+      text.append(random.between(1, 9)).append(".0\n");
     }
     return bytes(text.toString());
   }

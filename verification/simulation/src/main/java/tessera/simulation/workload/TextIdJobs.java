@@ -40,6 +40,7 @@ final class TextIdJobs {
         new ArrayList<>(
             List.of(
                 "--ids=text",
+                "--no-header",
                 "--input=" + directory + "/edges",
                 "--vertices=" + directory + "/vertices"));
     if (number >= 20) {
