@@ -49,10 +49,11 @@ Users pay with options. Headerless CSV or TSV of plain words needs `--no-header`
 - A first line of CSV whose words recur as ids was to count as a record, which would have spared most `--no-header`. But `word,next` heads a graph of words. That evidence is used only between blanks, where headers are rare.
 - Any repeat of the first column was to prove that it is no key. Row numbers repeat where frames were joined, so the repeat must be adjacent, or the column must fall twice in a row.
 - Two unknown names of redirects were to be read in order, unless a word contradicted that. `newslug,oldslug` has no such word, so any unknown header is refused.
+- Equal shapes were to show one writer. An independent check mixed in a file with row numbers, and one with a header above words, so readers check for those too.
 - The check for lists looked at the first batch, and the fast parser hands over a file's first line alone. So it had always judged one record.
 - A header in a job's own records is not doubted. `graph load` and users' parsers deal with it, and no option reaches `FileInput.of`.
 
 ## What is left
 
 Between spaces, an unusual header above plain words is a link, as `a b` above `c d` must be. A source that starts with `#` below the first 32 KiB, or among URLs or numbers, is a comment, with a note.
-Joined targets are doubted only in text and CSV, and only if they are URLs. In a list of values, `ColumnChoice` still tells ids from values by names such as `page`.
+A header that `sort` has moved below the tenth record is a link. Joined targets are doubted only in text and CSV, and only if they are URLs. In a list of values, `ColumnChoice` still tells ids from values by names such as `page`.

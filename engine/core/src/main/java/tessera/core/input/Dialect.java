@@ -57,6 +57,8 @@ public record Dialect(
     /** Its ids are plain words, as the names in a header are. */
     WORDS,
     URLS,
+    /** It has the very names of the columns that are looked for. */
+    NAMES,
     /** It is a header, in a file that need not have one. */
     HEADER
   }

@@ -1,5 +1,6 @@
 package tessera.formats.edges;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -42,6 +43,12 @@ abstract sealed class EdgeRecords implements RecordSink
 
   private List<String> names = List.of();
   boolean hasNumber;
+
+  /** The header's names of source and target, if they are known ones; otherwise none. */
+  private List<String> namesOfIds = List.of();
+
+  /** The length of a line that has the header's names in any order, or -1. */
+  int headerBytes = -1;
 
   /** Is told of the choice of columns, before any record is read. */
   Consumer<ColumnChoice> chosen = _ -> {};
@@ -181,6 +188,13 @@ abstract sealed class EdgeRecords implements RecordSink
       filterColumns.add(IntStream.concat(IntStream.of(0, 1), own).toArray());
     }
     isTyped = schema.isTyped();
+    if (kind.areEdges() && schema.hasNames() && !isTyped && !options.rows()) {
+      List<String> ids = columns.stream().limit(2).map(each -> schema.field(each).name()).toList();
+      if (naming(ids) == Naming.KNOWN) {
+        namesOfIds = ids;
+        headerBytes = ids.get(0).length() + 1 + ids.get(1).length();
+      }
+    }
     refusesEmptyIds =
         schema.format() == Schema.Format.TEXT
             && !rules.isEarlier()
@@ -324,6 +338,26 @@ abstract sealed class EdgeRecords implements RecordSink
     } while (more && !badSource && targets.next());
   }
 
+  /**
+   * Whether the record is the header in other quotes or capitals, as where files were joined. The
+   * readers skip exact copies.
+   */
+  private boolean repeatsHeader(RecordBatch batch, int record) {
+    if (hasId(batch, record, 0, namesOfIds.get(1)) && hasId(batch, record, 1, namesOfIds.get(0))) {
+      throw new BadInputException(
+          "%s: the header comes again with source and target swapped; give the files that were joined here apart"
+              .formatted(batch.placeOf(split.location(), record)));
+    }
+    return hasId(batch, record, 0, namesOfIds.get(0)) && hasId(batch, record, 1, namesOfIds.get(1));
+  }
+
+  private static boolean hasId(RecordBatch batch, int record, int index, String name) {
+    RecordBatch.Column ids = batch.column(index);
+    return ids.ends[record] - ids.starts[record] == name.length()
+        && name.equalsIgnoreCase(
+            new String(batch.bytes(), ids.starts[record], name.length(), StandardCharsets.UTF_8));
+  }
+
   /** Whether the target is written as a list in brackets, which is a bad record. */
   boolean holdsList(RecordBatch batch, int record) {
     return false;
@@ -337,6 +371,9 @@ abstract sealed class EdgeRecords implements RecordSink
     listed &= continues;
     try {
       badSource = true;
+      if (!namesOfIds.isEmpty() && repeatsHeader(batch, record)) {
+        return;
+      }
       if (recordRules != null && isDropped(recordRules, batch, record, isEmpty)) {
         badSource = false;
         return;

@@ -22,6 +22,7 @@ final class PlainTextLines implements LineParser {
   private static final int LOOKAHEAD_BYTES = 8 * STRIDE;
 
   private final boolean rows;
+  private final int headerBytes;
 
   // By unsigned byte: whether an id of a plain line may begin with it, and may end before it.
   private final boolean[] begins = new boolean[256];
@@ -49,15 +50,18 @@ final class PlainTextLines implements LineParser {
 
   /**
    * @param rows whether a line may have any number of targets, and not just one
+   * @param headerBytes a line of this length may be another header, and so is not plain
    */
   PlainTextLines(
       boolean rows,
       boolean spacesSeparate,
       int comment,
+      int headerBytes,
       Output.Format outputFormat,
       LineParser general,
       EdgeReader.TextSink sink) {
     this.rows = rows;
+    this.headerBytes = headerBytes;
     for (int first = '0'; first <= 'z'; first++) {
       begins[first] = Character.isLetterOrDigit(first) && first != comment;
     }
@@ -81,7 +85,7 @@ final class PlainTextLines implements LineParser {
       int repeated = menu == null ? 0 : skip(menu, text, first);
       last = lastFieldIfPlain(text, line, first, repeated);
       // A file's first line may be a header that was not announced.
-      if (last < 0 || base + line <= BYTE_ORDER_MARK_BYTES) {
+      if (last < 0 || base + line <= BYTE_ORDER_MARK_BYTES || ends[last] - line == headerBytes) {
         last = first;
         while (text[end(text, last)] != '\n') {
           last++;

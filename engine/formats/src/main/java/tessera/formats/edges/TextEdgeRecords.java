@@ -105,7 +105,7 @@ final class TextEdgeRecords extends EdgeRecords {
     }
     boolean spaces = splitting == Splitting.BLANKS || splitting == Splitting.TABS_IF_ANY;
     return new PlainTextLines(
-        options.rows(), spaces, comment, options.outputFormat(), general, sink);
+        options.rows(), spaces, comment, headerBytes, options.outputFormat(), general, sink);
   }
 
   @Override

@@ -26,8 +26,8 @@ import tessera.formats.records.RecordSink.Naming;
  */
 record Doubts(
     FirstLines head, Dialect dialect, FileInput settings, RecordSink sink, boolean isFirst) {
-  /** A shorter tree, with weights as large as its ids, is too common to be doubted. */
-  private static final int FEWEST_KEYS_AMONG_WEIGHTS = 20;
+  /** Where something already speaks for weights, fewer lines than this raise no doubt. */
+  private static final int FEWEST_KEYS = 20;
 
   private static final Pattern PLAIN_WORDS =
       Pattern.compile("[\\p{L}_:$@][\\p{L}\\p{M}\\p{N}_ ()-]*+");
@@ -217,6 +217,27 @@ record Doubts(
     };
   }
 
+  /** For a later file that looks like the first: it takes many lines whose first numbers rise. */
+  void refuseRowNumbers() {
+    if (!sink.content().areLinks() || sink.content().choosesColumns()) {
+      return;
+    }
+    double[] last = {Double.NEGATIVE_INFINITY};
+    List<List<String>> rising =
+        records()
+            .limit(FirstLines.SAMPLED)
+            .takeWhile(
+                line -> {
+                  double before = last[0];
+                  last[0] = isWhole(line.getFirst()) ? Double.parseDouble(line.getFirst()) : before;
+                  return last[0] > before;
+                })
+            .toList();
+    if (rising.size() >= FEWEST_KEYS) {
+      refuseKeys(rising);
+    }
+  }
+
   /**
    * Three whole numbers may be a key or row number, a source and a target. They are not if the
    * first repeats with another second, which no key can and nearly every list of links does.
@@ -276,7 +297,7 @@ record Doubts(
                 .orElse(0);
     boolean loops = lines.stream().allMatch(line -> line.get(0).equals(line.get(1)));
     return (loops && lines.stream().map(List::getLast).distinct().count() > 1)
-        || (lines.size() >= FEWEST_KEYS_AMONG_WEIGHTS
+        || (lines.size() >= FEWEST_KEYS
             && greatest.applyAsDouble(2) >= greatest.applyAsDouble(1)
             && IntStream.range(1, lines.size())
                 .anyMatch(

@@ -140,13 +140,13 @@ record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
   }
 
   /**
-   * Whether a later line that equals it is a copy of it. One word may be a record of its own, and
+   * Whether a later line that equals it is a copy of it. One word may be a job's own record, and
    * so may the numbers that pandas gives its columns.
    */
   boolean mayBeRepeated(Content content) {
     return !content.rules().isEarlier()
         && content.kind() != Content.Kind.LINES
-        && (names.size() > 1 || content.numericIds())
+        && (names.size() > 1 || content.numericIds() || content.isList())
         && !(content.numericIds() && names.stream().allMatch(FirstLines::isNumber));
   }
 

@@ -37,6 +37,7 @@ public final class TextBinding {
   private final RecordSink sink;
   private final Content content;
   private final String text;
+  private final boolean startsFile;
 
   /**
    * @param head as {@link OpenSplit#head} gives it
@@ -44,6 +45,7 @@ public final class TextBinding {
   TextBinding(Split split, TextFormat format, String head, RecordSink sink) {
     location = split.location();
     settings = split.settings();
+    startsFile = split.start() == 0;
     this.format = format;
     this.sink = sink;
     content = sink.content();
@@ -55,10 +57,34 @@ public final class TextBinding {
 
   /** The dialect of the input, unless this file cannot have it. */
   Dialect obeying(Optional<Dialect> bound) {
-    return bound
-        .filter(
-            dialect -> shapeIn(dialect.separator(), dialect.comment()).equals(dialect.firstLine()))
-        .orElseGet(() -> bind(/* isFirst= */ bound.isEmpty()));
+    if (bound.isEmpty()) {
+      return bind(/* isFirst= */ true);
+    }
+    Dialect dialect = bound.get();
+    Optional<Shape> own = shapeIn(dialect.separator(), dialect.comment());
+    if (own.equals(dialect.firstLine())) {
+      if (startsFile && !statesHeader() && own.orElseThrow().fields() == 3) {
+        new Doubts(head(dialect.comment()), dialect, settings, sink, false).refuseRowNumbers();
+      }
+      return dialect;
+    }
+    Dialect another = bind(/* isFirst= */ false);
+    if (settings.header() == FileInput.Header.PRESENT
+        && content.areLinks()
+        && !content.numericIds()
+        && !content.choosesColumns()
+        && own.isPresent()
+        && hasNames(dialect)
+        && !hasNames(another)) {
+      throw new BadInputException(
+          location
+              + ": its first line does not name source and target, as the first file's does; give each file that header, or add --columns 0,1 if this one has another");
+    }
+    return another;
+  }
+
+  private static boolean hasNames(Dialect dialect) {
+    return dialect.firstLine().filter(shape -> shape.traits().contains(Trait.NAMES)).isPresent();
   }
 
   /** Whether the file has anything to bind a dialect from. */
@@ -257,6 +283,9 @@ public final class TextBinding {
     } else if (Doubts.areUrls(fields, content)) {
       traits.add(Trait.URLS);
     }
+    if (sink.naming(fields) == RecordSink.Naming.KNOWN) {
+      traits.add(Trait.NAMES);
+    }
     if (isDetected(List.of(line), (char) separator)) {
       traits.add(Trait.HEADER);
     }
@@ -282,11 +311,18 @@ public final class TextBinding {
     return split
         .dialect()
         .filter(dialect -> dialect.firstLine().isPresent())
-        .map(
-            dialect ->
-                "%s--separator %s%s"
-                    .formatted(
-                        dialect.isCsv() ? "--csv " : "", spell(dialect.separator()), header));
+        .map(dialect -> asOptions(dialect, header));
+  }
+
+  private static String asOptions(Dialect dialect, String header) {
+    String options = "--separator " + spell(dialect.separator()) + header;
+    if (dialect.splitting() == Splitting.TABS_IF_ANY) {
+      return options + ", but a line without tabs is split at spaces";
+    }
+    boolean isUsual = dialect.comment() == (dialect.isCsv() ? Dialect.NO_COMMENT : '#');
+    return (dialect.isCsv() ? "--csv " : "")
+        + options
+        + (isUsual ? "" : " --comment " + spell(dialect.comment()));
   }
 
   /** As {@code --separator} takes it. */
