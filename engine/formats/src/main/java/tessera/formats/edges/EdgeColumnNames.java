@@ -107,7 +107,13 @@ final class EdgeColumnNames {
         areWords(line)
             && !line.equals(List.of("start", "end"))
             && sourceAndTarget(line).isPresent();
-    return known ? Naming.KNOWN : Naming.UNKNOWN;
+    // R makes Linked.Domain of a name with a space, and that is a host too.
+    boolean dotted =
+        line.size() > 1
+            && line.stream()
+                .limit(2)
+                .allMatch(name -> name.matches("[A-Za-z.]+\\.[A-Za-z]+") && ID_NAME.matcher(wordsIn(name).getLast()).matches());
+    return known ? Naming.KNOWN : dotted ? Naming.DOUBTFUL : Naming.UNKNOWN;
   }
 
   /** The same for redirects. In the usual order, a header would do no harm as a record. */

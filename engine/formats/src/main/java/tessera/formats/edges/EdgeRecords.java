@@ -476,7 +476,7 @@ abstract sealed class EdgeRecords implements RecordSink
   @Override
   public List<String> adviceFor(String line) {
     List<String> advice = new ArrayList<>();
-    String[] values = line.substring(1, line.length() - 1).strip().split("([ \t,;|]|\\\\x01)+", -1);
+    String[] values = line.substring(1, line.length() - 1).strip().split(" *([\t,;|]|\\\\x01) *| +", -1);
     if (this instanceof NumericEdgeRecords && !line.matches("\"[-0-9.\\s,]*\"")) {
       advice.add(
           kind.areEdges() || kind == Columns.VERTICES

@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -63,6 +66,7 @@ public record EdgeSurvey(
    */
   public void run(List<Split> splits, Consumer<String> notes) throws IOException {
     List<Split> files = filesAmong(splits);
+    refuseLists(files);
     if (files.isEmpty()
         || (kindOf(files.getFirst()) == InputKind.PARQUET
             && !hasOptionalColumns(files.getFirst()))) {
@@ -76,12 +80,7 @@ public record EdgeSurvey(
             && (sample.choice == null || !sample.choice.schema().isTyped());
         at++) {
       sampled = files.get(at);
-      try {
-        records.sample(List.of(sampled), sample.sinkFor(sampled));
-      } finally {
-        // Lists come before the bad record that an empty one is.
-        sample.refuseLists(sampled);
-      }
+      records.sample(List.of(sampled), sample.sinkFor(sampled));
     }
     if (sample.choice == null) {
       return;
@@ -100,6 +99,22 @@ public record EdgeSurvey(
           sample.choice.note()
               + TextBinding.asOptions(sampled).map(" (read as with %s)"::formatted).orElse(""));
       sample.noteDoubts(schema.location(), listsAreStated, notes);
+    }
+  }
+
+  /** Looks at the first file of each binding, whose splits share one dialect. */
+  private void refuseLists(List<Split> files) throws IOException {
+    Set<Dialect> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+    for (Split file : textIds && !options.rows() ? files : List.<Split>of()) {
+      if (file.dialect().filter(each -> each.firstLine().isPresent() && seen.add(each)).isPresent()) {
+        Sample sample = new Sample();
+        try {
+          records.sample(List.of(file), sample.sinkFor(file));
+        } finally {
+          // Lists come before the bad record that an empty one is.
+          sample.refuseLists(file);
+        }
+      }
     }
   }
 
@@ -335,15 +350,19 @@ public record EdgeSurvey(
       return new String(edges.bytes(), start, end - start, UTF_8);
     }
 
-    /** A page that has another record among the first has one link in each. */
+    /** A page that has another record with one target has one link in each. */
     void refuseLists(Split split) {
-      if (options.rows() || !split.settings().syntax().listSeparator().isEmpty()) {
+      if (!split.settings().syntax().listSeparator().isEmpty()) {
         return;
       }
       boolean hive = split.dialect().filter(each -> each.separator() == Dialect.HIVE).isPresent();
       for (int at = 0; at < Math.min(targets.size(), FIRST_TARGETS); at++) {
         Matcher joint = (hive ? HIVE_LIST : SEVERAL_IDS).matcher(targets.get(at));
-        if (joint.find() && Collections.frequency(sources, sources.get(at)) == 1) {
+        String source = sources.get(at);
+        if (joint.find()
+            && IntStream.range(0, targets.size())
+                .filter(other -> sources.get(other).equals(source))
+                .allMatch(other -> joint.pattern().matcher(targets.get(other)).find())) {
           String sign = hive ? "\\002" : joint.group(1);
           throw new BadInputException(
               "%s: the target %s may be several; add --list-separator %s if its fields hold lists of URLs, or --list-separator none if each holds one"

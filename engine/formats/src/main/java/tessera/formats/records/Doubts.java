@@ -153,11 +153,13 @@ record Doubts(
     } else if (content.kind() == Kind.RECORDS) {
       // A job's own parser sees the line, and no option may reach the file.
       return false;
-    } else if (naming != Naming.UNKNOWN) {
+    } else if (naming == Naming.KNOWN || (naming == Naming.DOUBTFUL && isFirst)) {
       return true;
     } else if (!content.areLinks() && content.kind() != Kind.VERTICES && !content.hasProse()) {
       return false;
-    } else if (isNamesAboveUrls(first, later)) {
+    } else if (!isFirst && content.kind() == Kind.ROWS) {
+      return false;
+    } else if (standsApart(first, later)) {
       return true;
     } else if (!plain.test(first)) {
       return false;
@@ -190,14 +192,18 @@ record Doubts(
     return fields.stream().allMatch(PLAIN_WORDS.asMatchPredicate());
   }
 
-  /** As {@code page.url,link.url} is, or the {@code 0,1} that pandas writes. */
-  private boolean isNamesAboveUrls(List<String> first, List<List<String>> later) {
+  /** As {@code page.url,link.url} is, or the {@code 0,1} that pandas writes above any text. */
+  private boolean standsApart(List<String> first, List<List<String>> later) {
     Content content = sink.content();
-    return !later.isEmpty()
-        && later.stream().allMatch(fields -> areUrls(fields, content))
-        && idsOf(first, content).stream().allMatch(name -> name.matches("[^:/]+"))
-        && (first.stream().noneMatch(each -> isDigits(each) || FirstLines.isUrl(each))
-            || IntStream.range(0, first.size()).allMatch(at -> first.get(at).equals(at + "")));
+    Predicate<List<String>> urls = fields -> areUrls(fields, content);
+    if (later.isEmpty() || !isFirst) {
+      return false;
+    } else if (IntStream.range(0, first.size()).allMatch(at -> first.get(at).equals(at + ""))) {
+      return later.stream().flatMap(fields -> idsOf(fields, content).stream()).noneMatch(Doubts::isDigits);
+    }
+    return (dialect.isCsv() ? later.stream().anyMatch(urls) : later.stream().allMatch(urls))
+        && idsOf(first, content).stream().allMatch(name -> name.matches("[^:/][^:]*"))
+        && first.stream().noneMatch(each -> isDigits(each) || FirstLines.isUrl(each));
   }
 
   private String howToStateHeader(List<String> first) {
