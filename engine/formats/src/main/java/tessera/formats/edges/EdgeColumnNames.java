@@ -112,7 +112,10 @@ final class EdgeColumnNames {
         line.size() > 1
             && line.stream()
                 .limit(2)
-                .allMatch(name -> name.matches("[A-Za-z.]+\\.[A-Za-z]+") && ID_NAME.matcher(wordsIn(name).getLast()).matches());
+                .allMatch(
+                    name ->
+                        name.matches("[A-Za-z.]+\\.[A-Za-z]+")
+                            && ID_NAME.matcher(wordsIn(name).getLast()).matches());
     return known ? Naming.KNOWN : dotted ? Naming.DOUBTFUL : Naming.UNKNOWN;
   }
 

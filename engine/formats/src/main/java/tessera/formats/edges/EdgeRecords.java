@@ -18,6 +18,7 @@ import tessera.formats.edges.EdgeOptions.Filter;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.RuleCounts.Count;
 import tessera.formats.records.BatchFields;
+import tessera.formats.records.ChosenColumns;
 import tessera.formats.records.Content;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
@@ -190,7 +191,8 @@ abstract sealed class EdgeRecords implements RecordSink
     isTyped = schema.isTyped();
     if (kind.areEdges() && schema.hasNames() && !isTyped && !options.rows()) {
       List<String> ids = columns.stream().limit(2).map(each -> schema.field(each).name()).toList();
-      if (naming(ids) == Naming.KNOWN) {
+      boolean byPosition = split.settings().columns().stream().anyMatch(ChosenColumns::isPosition);
+      if (naming(ids) == Naming.KNOWN && !byPosition) {
         namesOfIds = ids;
         headerBytes = ids.get(0).length() + 1 + ids.get(1).length();
       }
@@ -345,7 +347,7 @@ abstract sealed class EdgeRecords implements RecordSink
   private boolean repeatsHeader(RecordBatch batch, int record) {
     if (hasId(batch, record, 0, namesOfIds.get(1)) && hasId(batch, record, 1, namesOfIds.get(0))) {
       throw new BadInputException(
-          "%s: the header comes again with source and target swapped; give the files that were joined here apart"
+          "%s: the header comes again with source and target swapped; give the files that were joined here apart, or give --columns by position if that line is a link"
               .formatted(batch.placeOf(split.location(), record)));
     }
     return hasId(batch, record, 0, namesOfIds.get(0)) && hasId(batch, record, 1, namesOfIds.get(1));
@@ -476,7 +478,8 @@ abstract sealed class EdgeRecords implements RecordSink
   @Override
   public List<String> adviceFor(String line) {
     List<String> advice = new ArrayList<>();
-    String[] values = line.substring(1, line.length() - 1).strip().split(" *([\t,;|]|\\\\x01) *| +", -1);
+    String[] values =
+        line.substring(1, line.length() - 1).strip().split(" *([\t,;|]|\\\\x01) *| +", -1);
     if (this instanceof NumericEdgeRecords && !line.matches("\"[-0-9.\\s,]*\"")) {
       advice.add(
           kind.areEdges() || kind == Columns.VERTICES

@@ -106,7 +106,9 @@ public record EdgeSurvey(
   private void refuseLists(List<Split> files) throws IOException {
     Set<Dialect> seen = Collections.newSetFromMap(new IdentityHashMap<>());
     for (Split file : textIds && !options.rows() ? files : List.<Split>of()) {
-      if (file.dialect().filter(each -> each.firstLine().isPresent() && seen.add(each)).isPresent()) {
+      if (file.dialect()
+          .filter(each -> each.firstLine().isPresent() && seen.add(each))
+          .isPresent()) {
         Sample sample = new Sample();
         try {
           records.sample(List.of(file), sample.sinkFor(file));

@@ -199,7 +199,9 @@ record Doubts(
     if (later.isEmpty() || !isFirst) {
       return false;
     } else if (IntStream.range(0, first.size()).allMatch(at -> first.get(at).equals(at + ""))) {
-      return later.stream().flatMap(fields -> idsOf(fields, content).stream()).noneMatch(Doubts::isDigits);
+      return later.stream()
+          .flatMap(fields -> idsOf(fields, content).stream())
+          .noneMatch(Doubts::isDigits);
     }
     return (dialect.isCsv() ? later.stream().anyMatch(urls) : later.stream().allMatch(urls))
         && idsOf(first, content).stream().allMatch(name -> name.matches("[^:/][^:]*"))

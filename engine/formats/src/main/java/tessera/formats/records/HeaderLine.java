@@ -140,8 +140,8 @@ record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
   }
 
   /**
-   * Whether a later line that equals it is a copy of it. One word may be a job's own record, and
-   * so may the numbers that pandas gives its columns.
+   * Whether a later line that equals it is a copy of it. One word may be a job's own record, and so
+   * may the numbers that pandas gives its columns.
    */
   boolean mayBeRepeated(Content content) {
     return !content.rules().isEarlier()
