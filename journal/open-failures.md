@@ -1,16 +1,15 @@
 # Failures and leads that are still open
 
-Date: 2027-01-09. Status: standing.
+Date: 2027-01-10. Status: standing.
 
-The bugs that have a test are in [the known issues](../README.md#known-issues). Those here have none yet. Most come from reading the code, so confirm each first.
+The bugs that have a test are in [the known issues](../docs/known-issues.md). Those here have none yet. Most come from reading the code, so confirm each first.
 
 ## Other leads
 
 - **Seen:** `chains_with_a_store` [failed once](../verification/faults/results/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
-- **Seen once each:** redirects under the header `path,target,user` were not applied; with text ids, a header that was repeated later in a CSV became a link; Spark's dense vectors in JSON were refused; under notice, `graph export` waited 25 s for one partition.
-- By reading: `--latest-by` takes `inf` and `Nan` in a column of words for numbers. A backup cannot finish if a worker misses its directory and then dies. Updates do not wait while a lost jar is saved again.
-- By reading: a worker that wakes from a pause may exit with 0 on a verdict that is older than 3 s. That loses no more than an exit before the pause would have. A writer may put a spare copy on a worker outside its job whose drain has just returned; its own copy remains. A checkpoint that builds on the files of a refused one does not check those against [excused workers](bugs/copies/restore-is-confirmed-onto-workers-that-have-left.md).
-- **Seen:** a `recovery` event that a leader showed in its last second [can go with it](bugs/job-fate/case-waits-for-an-event-that-the-kill-took.md). The next one then reports the same lost time, so a client that followed both and adds them up counts it twice.
+- **Seen once:** under notice, `graph export` waited 25 s for one partition.
+- By reading: a backup cannot finish if a worker misses its directory and then dies.
+- A submission that waits for the store to have its record is not refused after 150 s, and its job runs meanwhile. `status` shows a table as `older` while the record of its copy waits for the store.
 - **Seen** in the simulator: if one worker is starved a hundredfold just as another gets notice, the move [misses a grace of 25 s](bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains), and ends as an ordinary recovery.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
