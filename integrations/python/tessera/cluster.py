@@ -17,7 +17,7 @@ from .graph import Graph
 from .job import Job
 from .published import PublishedTable
 
-_NAME_LISTS = ("columns", "into", "batch_by")
+_NAME_LISTS = ("columns", "into", "batch_by", "redirects_columns")
 _READ_BY_COLUMNS = ("input", "changes")
 
 

@@ -59,6 +59,22 @@ class ClusterTest(unittest.TestCase):
         ranks.drop()
         self.assertRaises(tessera.NotFound, ranks.get, 17)
 
+    def test_options_state_how_text_is_read(self):
+        Path("joined.tsv").write_text("alice\tbob@@carol\n", encoding="utf-8")
+        Path("moved.csv").write_text("ziel,quelle\ndave,carol\n", encoding="utf-8")
+        self.cluster.run(
+            "paths",
+            input="joined.tsv",
+            ids="text",
+            no_header=True,
+            list_separator="@@",
+            redirects="moved.csv",
+            redirects_columns=["quelle", "ziel"],
+            source="alice",
+            publish="joined",
+        ).wait()
+        self.assertEqual(1, self.cluster.table("joined").get("dave"))
+
     def test_text_keys_and_infinite_values_arrive_unchanged(self):
         odd = "http://ü.example/a+b%2F?c=d#e"
         Path("urls.csv").write_text(f"to,from\n{odd},start\nstart,..\n", encoding="utf-8")
