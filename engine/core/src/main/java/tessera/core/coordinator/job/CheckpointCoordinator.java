@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private final SavedHistory history;
 
   private Runnable onRecorded = () -> {};
+  private BooleanSupplier holdsEvents = () -> false;
+
+  /** Emits the event of the latest checkpoint, if that is still owed. */
+  private @Nullable Runnable heldEvent;
 
   /** The present epoch, and the choice of segments for its workers to rewrite. */
   private record Participants(Barrier barrier, ChainCompaction compaction) {}
@@ -138,6 +143,19 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** Sets what runs whenever a manifest has been recorded. */
   void onRecorded(Runnable action) {
     onRecorded = action;
+  }
+
+  /** Of the checkpoints that are recorded meanwhile, only the last is announced afterwards. */
+  void holdEventsWhile(BooleanSupplier condition) {
+    holdsEvents = condition;
+  }
+
+  void announceIfDue() {
+    Runnable event = heldEvent;
+    if (event != null && !holdsEvents.getAsBoolean()) {
+      heldEvent = null;
+      event.run();
+    }
   }
 
   /** Returns the checkpoint that the epoch starts from. */
@@ -402,7 +420,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
     metadata.term.write(
         metadata.job().serves() ? changes : metadata.events.flush(changes),
         () -> {
-          announce(manifest, state.committed(now()), slowest);
+          long nanos = state.committed(now());
+          Optional<Field> lastWriter = slowest;
+          heldEvent = () -> announce(dataset.recorded().orElse(manifest), nanos, lastWriter);
+          announceIfDue();
           owesInputNote |= savesInput;
           announceInputIfSafe();
           answerClients.run();

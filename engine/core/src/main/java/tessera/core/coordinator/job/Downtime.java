@@ -23,7 +23,10 @@ final class Downtime {
   private record Interruption(String cause, boolean fault, long sinceNanos) {}
 
   /** One after which rounds run again, while a serving job's clients may still be waiting. */
-  private record Recovery(List<Field> fields, String slowestWorker, long lostSinceNanos) {}
+  private record Recovery(
+      List<Field> fields, String slowestWorker, long lostSinceNanos, long endedNanos) {}
+
+  private static final Duration LONGEST_REPORT_DELAY = Duration.ofSeconds(20);
 
   private final Scheduler scheduler;
   private final JobMetadata metadata;
@@ -113,7 +116,8 @@ final class Downtime {
         fields.add(Field.of("repeated_rounds", Math.max(0, roundReached() - round)));
         // A serving job may have been idle since its last round.
         long lost = metadata.job().serves() ? nanos : lostNanos(round);
-        unreported = new Recovery(fields, slowestWorker, scheduler.nowNanos() - lost);
+        unreported =
+            new Recovery(fields, slowestWorker, scheduler.nowNanos() - lost, scheduler.nowNanos());
       } else {
         metadata.events.add("moved", EventFields.withSlowest(fields, slowestWorker));
       }
@@ -130,6 +134,12 @@ final class Downtime {
       metadata.events.record("recovery", EventFields.withSlowest(fields, unreported.slowestWorker));
       unreported = null;
     }
+  }
+
+  /** A repair may never end, as beside a hung disk, so the event does not wait for it for ever. */
+  boolean isReportOverdue() {
+    return unreported != null
+        && scheduler.nowNanos() - unreported.endedNanos > LONGEST_REPORT_DELAY.toNanos();
   }
 
   boolean hasUnreportedRecovery() {

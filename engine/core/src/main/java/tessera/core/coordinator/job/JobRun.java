@@ -122,6 +122,8 @@ public final class JobRun implements Launcher.Listener {
     over = metadata.ending.get().isPresent();
     invalidateEpoch();
     checkpoints.onRecorded(this::checkpointRecorded);
+    // After a later checkpoint's event, that of the recovery would say that the job went back.
+    checkpoints.holdEventsWhile(downtime::hasUnreportedRecovery);
     completion.start(this::failed);
   }
 
@@ -332,9 +334,15 @@ public final class JobRun implements Launcher.Listener {
   /** The time for which a repair holds up a serving job's updates is lost to the fault too. */
   private void reportRecoveryOnceAnswering() {
     if (downtime.hasUnreportedRecovery()
-        && !(metadata.job().serves() && checkpoints.replies.awaitsRepair())) {
-      downtime.reportRecovery();
+        && (downtime.isReportOverdue()
+            || !(metadata.job().serves() && checkpoints.replies.awaitsRepair()))) {
+      reportRecovery();
     }
+  }
+
+  private void reportRecovery() {
+    downtime.reportRecovery();
+    checkpoints.announceIfDue();
   }
 
   private void restoreAgain(String why) {
@@ -440,7 +448,7 @@ public final class JobRun implements Launcher.Listener {
   private void endEpoch() {
     if (epoch != null) {
       // Before the event that says why it ended.
-      downtime.reportRecovery();
+      reportRecovery();
       health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
       attempts.noteProgress(epoch);
