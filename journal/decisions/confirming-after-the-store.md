@@ -1,6 +1,6 @@
 # Confirming after the store
 
-Date: 2027-01-09. Status: standing.
+Date: 2027-01-09. Status: standing. A confirmation now also waits for [its record](records-in-the-store.md).
 
 **The problem.** `--store` was to survive any number of lost workers, but its copy lagged behind what was confirmed. An independent check lost 10 of 11 acknowledged updates.
 

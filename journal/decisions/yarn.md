@@ -1,6 +1,6 @@
 # Running on YARN
 
-Date: 2027-01-05. Status: standing.
+Date: 2027-01-05. Status: standing, but a cluster now [outlasts its application](records-in-the-store.md).
 
 **The problem.** YARN gives out containers on machines of its choice, takes them away, and deletes their files. Tessera's controllers have fixed
 addresses, and its promises rest on the nodes' own disks. [docs/yarn.md](../../docs/yarn.md) says what a user gets. The alternatives below were

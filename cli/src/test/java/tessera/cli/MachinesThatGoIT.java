@@ -68,7 +68,7 @@ class MachinesThatGoIT {
       assertThat(events()).contains("from the store").doesNotContain("checkpoint_lost");
       assertThat(Results.lines(work.resolve("out")))
           .isEqualTo(Results.lines(work.resolve("expected")));
-      assertThat(work.resolve("store")).isEmptyDirectory();
+      assertThat(work.resolve("store").toFile().list()).containsExactly("records");
     }
   }
 
