@@ -173,10 +173,10 @@ class Trial:
 
         first = graph.vertices[0]
         new = [f"{first}{n}x" if isinstance(first, str) else draw.getrandbits(n) for n in (3, 40, 64)]
-        edges = [(draw.choice(some + new), draw.choice(some[:9] + new), 1) for _ in range(40)]
-        edges += [(new[2], new[1], 1)]
+        edges = [(draw.choice(some + new), draw.choice(some[:9] + new), 1.0) for _ in range(40)]
+        edges += [(new[2], new[1], 1.0)]
         removed = {first, *draw.sample(some, len(some) // 3)}
-        words = ("--changes", self._write("changes", edges))
+        words = ("--changes", self._write("changes", edges), "--no-header")
         words += ("--removed", self._write("removed", [[vertex] for vertex in removed]))
         run = self._jobs.run("import", *kept, *words)
         self._claim("tolerated", run.done, str(run))
