@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.api.Codec;
 import tessera.api.Controller;
 import tessera.api.Derived;
@@ -71,22 +70,24 @@ final class Conversion {
   }
 
   /**
-   * The frontier's program. Every release's checkpoint lies in a step that began by serving, so
-   * after a recovery the first {@code serve} is only replayed, and the passes come before any call.
-   * In a frontier that is new or converted, the first pass finds nothing to do.
+   * The frontier's program. A checkpoint from before format 11 lies in a step of a loop that began
+   * by serving, so after a recovery the first {@code serve} is only replayed, and the passes come
+   * before any call. In a frontier that is new or converted, the first pass finds nothing to do.
+   *
+   * <p>The step never ends, so later recoveries replay the passes too. A pass that ran again would
+   * have to be saved before any query was answered, and queries must not wait for disks.
    */
   void convertAndServe(Controller controller) {
-    AtomicBoolean converted = new AtomicBoolean();
     controller.loop(
         Codec.NOTHING,
         Codec.Nothing.NOTHING,
         _ -> true,
         state -> {
           controller.serve();
-          while (!converted.get()) {
+          do {
             controller.pass(convert);
-            converted.set(controller.get(unfinished) == 0);
-          }
+          } while (controller.get(unfinished) != 0);
+          controller.serveForever();
           return state;
         });
   }
