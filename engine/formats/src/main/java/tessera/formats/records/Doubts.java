@@ -196,25 +196,25 @@ record Doubts(
   private boolean standsApart(List<String> first, List<List<String>> later) {
     Content content = sink.content();
     Predicate<List<String>> urls = fields -> areUrls(fields, content);
-    if (later.isEmpty() || !isFirst) {
+    if (later.isEmpty()) {
       return false;
     } else if (IntStream.range(0, first.size()).allMatch(at -> first.get(at).equals(at + ""))) {
       return later.stream()
           .flatMap(fields -> idsOf(fields, content).stream())
           .noneMatch(Doubts::isDigits);
     }
-    return (dialect.isCsv() ? later.stream().anyMatch(urls) : later.stream().allMatch(urls))
+    // A later file may start with a link between hosts, so there it takes the names of ids.
+    return (isFirst || sink.naming(first) == Naming.DOUBTFUL)
+        && (dialect.isCsv() ? later.stream().anyMatch(urls) : later.stream().allMatch(urls))
         && idsOf(first, content).stream().allMatch(name -> name.matches("[^:/][^:]*"))
         && first.stream().noneMatch(each -> isDigits(each) || FirstLines.isUrl(each));
   }
 
   private String howToStateHeader(List<String> first) {
-    String names = Printable.of(String.join(",", first.subList(0, Math.min(2, first.size()))));
     boolean announced = settings.header() != FileInput.Header.ABSENT;
     return switch (sink.content().kind()) {
       case REDIRECTS ->
-          "add --redirects-columns OLD,NEW with the names of two columns, such as %s, or --redirects-columns 0,1 if it is a redirect"
-              .formatted(names);
+          "add --redirects-columns OLD,NEW with the names of two columns, or --redirects-columns 0,1 if it is a redirect";
       case VERTICES ->
           "add --vertices-column %s if it is a header, or else %s"
               .formatted(

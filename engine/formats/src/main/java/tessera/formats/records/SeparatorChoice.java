@@ -86,9 +86,12 @@ record SeparatorChoice(
             .min()
             .orElse(-1);
     // A first line that nothing fits is a bad record, and still speaks for the file's name.
-    return firstRecord < 0 || (firstRecord > 0 && named == ',' && has(first, ','))
-        ? (has(first, named) ? named : afterName(first))
-        : soleFit(fits, firstRecord);
+    if (firstRecord < 0 || (firstRecord > 0 && named == ',' && has(first, ','))) {
+      return has(first, named) ? named : afterName(first);
+    }
+    char sign = soleFit(fits, firstRecord);
+    refuseColumnsInSource(lines.get(firstRecord), sign);
+    return sign;
   }
 
   private boolean hasTabs(BitSet fitted) {
@@ -141,6 +144,28 @@ record SeparatorChoice(
       throw inDoubt(List.of(sign, ' '));
     }
     return sign;
+  }
+
+  /**
+   * In {@code a,b,click here}, a third column that is no weight keeps the comma from fitting, and a
+   * sign within that column would make one source of all before it.
+   */
+  private void refuseColumnsInSource(String line, char chosen) {
+    if (!content.areLinks() || givesTwoUrls(line, chosen)) {
+      return;
+    }
+    String source = fieldsOf(line, chosen).getFirst();
+    for (char sign : SIGNS) {
+      boolean likelier =
+          sign == named || (named == ',' && chosen == ' ') || givesTwoUrls(line, sign);
+      if (likelier && fieldsOf(source, sign).size() > 2 && has(source, sign)) {
+        throw content.kind() == Kind.REDIRECTS
+            ? inDoubt(List.of(sign, chosen))
+            : new BadInputException(
+                "%s: its columns depend on what separates them; add --separator %s and choose two with --columns, or add --separator %s"
+                    .formatted(location, TextBinding.spell(sign), TextBinding.spell(chosen)));
+      }
+    }
   }
 
   /** Keeps those that pass, if any does. */

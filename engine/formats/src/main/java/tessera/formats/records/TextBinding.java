@@ -74,6 +74,8 @@ public final class TextBinding {
         && !content.numericIds()
         && !content.choosesColumns()
         && own.isPresent()
+        // pandas saves an empty frame as "".
+        && another.firstLine().orElseThrow().fields() != 1
         && hasNames(dialect)
         && !hasNames(another)) {
       throw new BadInputException(
