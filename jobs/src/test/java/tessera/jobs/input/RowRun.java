@@ -16,7 +16,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -62,7 +61,6 @@ final class RowRun {
   private @Nullable JobResult result;
   private String refusal = "";
   private boolean checked = true;
-  private boolean skipsChecks;
 
   RowRun(Saving saving) {
     this.saving = saving;
@@ -81,9 +79,6 @@ final class RowRun {
   }
 
   private void take(Step step) throws IOException {
-    if (skipsChecks && Set.of("graph", "ids", "values", "lines").contains(step.verb())) {
-      return;
-    }
     switch (step.verb()) {
       case "file" -> write(step, saving);
       case "bytes" -> write(step, Saving.AS_WRITTEN);
@@ -91,13 +86,6 @@ final class RowRun {
           files.put(
               step.rest(),
               step.below().stream().map(RowRun::watRecord).collect(joining()).getBytes(UTF_8));
-      case "unless-refused" -> {
-        if (result == null) {
-          checkWords(refusal, step);
-          checked = true;
-          skipsChecks = true;
-        }
-      }
       case "copy" -> {
         List<String> names = words(step.rest());
         copy(InputTablesTest.TABLES.resolve("files").resolve(names.getFirst()), names.getLast());
@@ -134,7 +122,6 @@ final class RowRun {
   private void runJob(Step step) {
     assertThat(checked).as("the job before was checked").isTrue();
     checked = false;
-    skipsChecks = false;
     Supplier<Job> job = requireNonNull(JOBS.get(step.verb()), "unknown verb");
     JobTester tester = new JobTester().crashRuns(0).workers(2).partitions(2);
     files.forEach(tester::file);
