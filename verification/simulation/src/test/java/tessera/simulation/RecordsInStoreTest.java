@@ -8,7 +8,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,58 @@ class RecordsInStoreTest extends CountingCluster {
     world.eventQueue().runFor(20 * SECOND);
 
     assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void recordsThatAreLostFromTheEndOfTheLogAreWrittenAgain(int laterUpdates) {
+    serve();
+    List<String> before = world.shared().filesUnder(RECORDS);
+    ask(adding(7));
+    world.eventQueue().runFor(5 * SECOND);
+    loseAllBut(before);
+    for (int update = 0; update < laterUpdates; update++) {
+      ask(adding(update));
+    }
+    world.eventQueue().runFor(12 * SECOND);
+
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(101 + laterUpdates));
+  }
+
+  @Test
+  void heirWaitsForAnOperatorIfItsStoreGoesBackToTheFormerOwner() {
+    serve();
+    cluster.machines().forEach(CountingCluster::takeAway);
+    Map<String, byte[]> backup = new TreeMap<>();
+    for (String file : world.shared().filesUnder(RECORDS)) {
+      backup.put(file, world.shared().read(file).orElseThrow());
+    }
+    Cluster heir = startHeir("heir");
+    SimulatedClient later = new SimulatedClient(heir, "later-client", 10 * SECOND);
+    later.ask(adding(1), replies::add);
+    await(() -> replies.size() == 1);
+
+    loseAllBut(List.of());
+    backup.forEach(world.shared()::put);
+    world.eventQueue().runFor(15 * SECOND);
+    later.ask(adding(2), replies::add);
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(replies).hasSize(1);
+    assertThat(later.lastProblem()).contains("has gone back", "tessera accept-records");
+    assertThat(world.shared().filesUnder(RECORDS))
+        .containsAll(backup.keySet())
+        .noneMatch(file -> file.endsWith("-heir"));
+
+    later.ask(new Request.AcceptRecords(), _ -> {});
+    await(() -> replies.size() == 2);
+    heir.machines().forEach(CountingCluster::takeAway);
+    assertThat(valueIn(startHeir("next"), 1)).isEqualTo(new TableReply.Value(102));
+  }
+
+  private void loseAllBut(List<String> kept) {
+    world.shared().filesUnder(RECORDS).stream()
+        .filter(file -> !kept.contains(file))
+        .forEach(world.shared()::lose);
   }
 
   @Test
@@ -251,8 +305,12 @@ class RecordsInStoreTest extends CountingCluster {
     return cluster.controllers().getFirst();
   }
 
-  /** Returns the name of the records, or why they cannot be had. */
   private String takeOver() {
+    return takeOver("heir");
+  }
+
+  /** Returns the name of the records, or why they cannot be had. */
+  private String takeOver(String heir) {
     SimulatedProcess process = world.addMachine("operator").boot();
     List<String> outcome = new ArrayList<>();
     process.start(
@@ -260,7 +318,7 @@ class RecordsInStoreTest extends CountingCluster {
         () -> {
           try {
             Optional<Inheritance> found = Inheritance.find(process.files(), STORE, "");
-            found.orElseThrow().passTo("heir");
+            found.orElseThrow().passTo(heir);
             outcome.add(found.get().records().name());
           } catch (IOException e) {
             outcome.add(e.toString());
@@ -272,8 +330,16 @@ class RecordsInStoreTest extends CountingCluster {
 
   private TableReply valueInHeir(long key) {
     cluster.machines().forEach(CountingCluster::takeAway);
-    Cluster heir = new Cluster(world, ClusterShape.plain(3), "heir", STORE, takeOver());
+    return valueIn(startHeir("heir"), key);
+  }
+
+  private Cluster startHeir(String name) {
+    Cluster heir = new Cluster(world, ClusterShape.plain(3), name, STORE, takeOver(name));
     heir.offer("job", () -> SERVING);
+    return heir;
+  }
+
+  private TableReply valueIn(Cluster heir, long key) {
     List<Reply> answers = new ArrayList<>();
     new SimulatedClient(heir, "later-client", 10 * SECOND)
         .ask(callOf("job", new TableRequest.Get(key)), answers::add);

@@ -268,6 +268,7 @@ final class Takeover {
   private void accept() {
     if (!accepted) {
       accepted = true;
+      records.accept();
       LOG.warn("an operator has accepted the records, though they may lack confirmed writes");
     }
   }

@@ -38,6 +38,11 @@ final class LogWriter {
     return parts >= MOST_PARTS || roomBytes <= 0;
   }
 
+  /** A store that is put back keeps its owner, but nothing after a gap can be read. */
+  boolean isWhole() throws IOException {
+    return records.countParts(RecordDirectory.logIn(directory, log)) == parts;
+  }
+
   /** Begins a log, and returns its number. The store may have lost anything meanwhile. */
   long writeSnapshot(long revision, RecordDirectory.Part all, Set<String> jars) throws IOException {
     if (!hasSnapshot) {

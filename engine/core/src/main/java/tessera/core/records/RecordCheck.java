@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 import tessera.core.metadata.Term;
+import tessera.core.records.RecordDirectory.Owner;
 import tessera.core.records.RecordLog.Survey;
 import tessera.core.spi.Environment;
 import tessera.core.spi.MetadataStore;
@@ -18,6 +19,8 @@ import tessera.protocol.Wire;
  *
  * <ul>
  *   <li>If the store's belong to another cluster, this one has been replaced, and halts for good.
+ *   <li>If that cluster's generation is an earlier one, the store has been put back. That cluster
+ *       may be at work all the same, so an operator must choose.
  *   <li>If the store's are later, or the controllers have lost the disks that would tell, a {@link
  *       RecordImport} follows. A copy of a cluster leaves its original's alone.
  * </ul>
@@ -35,6 +38,11 @@ public final class RecordCheck {
   private Optional<Disks> disks = Optional.empty();
 
   private Optional<RecordImport> importing = Optional.empty();
+
+  /** An earlier owner whose records an operator has given up. */
+  private Optional<Owner> overruled = Optional.empty();
+
+  private boolean begun;
   private boolean decided;
   private boolean closed;
 
@@ -80,7 +88,7 @@ public final class RecordCheck {
     }
     disks = Optional.of(found);
     log.survey().ifPresent(this::review);
-    boolean doubted = found != Disks.INTACT || Term.isBlank(log.entries());
+    boolean doubted = found != Disks.INTACT || Term.isBlank(log.entries()) || metadata instanceof Reread;
     return !decided && problem().isEmpty() && !(doubted && log.awaitsSurvey());
   }
 
@@ -90,6 +98,10 @@ public final class RecordCheck {
       return Optional.of(
           "has no records, and waits to see whether its store has any: %s. If this cluster is new, \"tessera accept-records\" lets it begin without the store"
               .formatted(log.problem()));
+    } else if (earlierOwner().isPresent()) {
+      return Optional.of(
+          "waits for an operator, since %s has gone back to before this cluster took its records over. If another cluster has used the store since, go on with that one. Otherwise run \"tessera accept-records\", and this cluster writes its own records there again"
+              .formatted(log.store()));
     }
     return log.survey()
         .flatMap(Survey::head)
@@ -99,9 +111,27 @@ public final class RecordCheck {
                 "waits for an operator, since the controllers' state is a copy, and the store has later records. To go on from those, start a new cluster with --from-store. To run this copy as it is, beside its original, run \"tessera accept-records\"");
   }
 
+  /** An operator has answered the {@link #doubt}. */
+  public void accept() {
+    overruled = earlierOwner();
+  }
+
+  /** The store's owner, if that is another cluster, and of a generation before this one's. */
+  private Optional<Owner> earlierOwner() {
+    long own =
+        log.recordedOwner().filter(this::isOwn).map(Owner::generation).orElse(0L);
+    return log.survey().flatMap(Survey::owner).filter(it -> !isOwn(it) && it.generation() < own);
+  }
+
+  private boolean isOwn(Owner owner) {
+    return owner.cluster().equals(settings.cluster());
+  }
+
   /** The term has made its first write. */
   public void begin() {
     disks = Optional.of(Disks.INTACT);
+    begun = true;
+    earlierOwner().ifPresent(this::stopUnlessOverruled);
     log.begin();
   }
 
@@ -132,7 +162,9 @@ public final class RecordCheck {
     if (decided || survey.owner().isEmpty()) {
       return;
     }
-    if (!survey.owner().get().cluster().equals(settings.cluster())) {
+    if (earlierOwner().isPresent()) {
+      stopUnlessOverruled(survey.owner().get());
+    } else if (!isOwn(survey.owner().get())) {
       decided = true;
       log.close();
       String why =
@@ -158,6 +190,16 @@ public final class RecordCheck {
       // A deposed leader, to which its successor's records look later, gets no further.
       Map<String, byte[]> mark = RecordImport.mark(false);
       metadata.write(mark, Set.of(), () -> takeOverWith(log.entries(), mark));
+    }
+  }
+
+  /** A takeover that has not begun waits by itself. */
+  private void stopUnlessOverruled(Owner earlier) {
+    if (begun && !decided && !overruled.equals(Optional.of(earlier))) {
+      decided = true;
+      log.close();
+      // Only once the writes that are under way are among the entries.
+      metadata.write(Map.of(), Set.of(), () -> takeOverWith(log.entries(), Map.of()));
     }
   }
 

@@ -100,7 +100,7 @@ public record RecordDirectory(FileStore files, String store, String name) {
   Optional<Head> head() throws IOException {
     for (FileStore.Entry term : terms().reversed()) {
       for (FileStore.Entry log : list(term.location(), NUMBER).reversed()) {
-        List<FileStore.Entry> parts = partsOf(log);
+        List<FileStore.Entry> parts = partsOf(log.location());
         if (!parts.isEmpty()) {
           long revision = number(parts.getLast(), 1);
           var version = new MetadataVersion(number(term, 1), revision, number(term, 2));
@@ -109,6 +109,10 @@ public record RecordDirectory(FileStore files, String store, String name) {
       }
     }
     return Optional.empty();
+  }
+
+  int countParts(String log) throws IOException {
+    return partsOf(log).size();
   }
 
   /** Returns the file's size. It gets its name once it is whole, so a short one is damaged. */
@@ -163,7 +167,7 @@ public record RecordDirectory(FileStore files, String store, String name) {
 
   private Optional<Map<String, byte[]>> readLatest(List<FileStore.Entry> logs) throws IOException {
     for (FileStore.Entry log : logs.reversed()) {
-      List<FileStore.Entry> names = partsOf(log);
+      List<FileStore.Entry> names = partsOf(log.location());
       for (int i = 0; i < names.size(); i++) {
         if (number(names.get(i), 0) != i) {
           throw new NoSuchFileException(
@@ -241,8 +245,8 @@ public record RecordDirectory(FileStore files, String store, String name) {
     return list(location(), String.join("-", NUMBER, NUMBER, NUMBER));
   }
 
-  private List<FileStore.Entry> partsOf(FileStore.Entry log) throws IOException {
-    return list(log.location(), NUMBER + "-" + NUMBER);
+  private List<FileStore.Entry> partsOf(String log) throws IOException {
+    return list(log, NUMBER + "-" + NUMBER);
   }
 
   private List<FileStore.Entry> list(String directory, String pattern) throws IOException {

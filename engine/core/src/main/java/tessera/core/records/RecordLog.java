@@ -184,6 +184,11 @@ final class RecordLog implements MetadataStore, RecordGate {
     return copy.survey;
   }
 
+  /** The owner that the controllers' records name for the present store. */
+  Optional<Owner> recordedOwner() {
+    return copy.place().map(Place::owner);
+  }
+
   /** Whether there is a store that may yet give its first answer. */
   boolean awaitsSurvey() {
     return !copy.store.isEmpty() && copy.survey.isEmpty() && !copy.looking.isAway();
@@ -271,8 +276,10 @@ final class RecordLog implements MetadataStore, RecordGate {
     private boolean deleting;
     private boolean needsSnapshot;
     private long snapshotTick;
+    private long auditTick;
     private Set<String> jars = Set.of();
     private boolean hasAllJars;
+    private boolean retriesJars;
 
     Copy(String store) {
       this.store = store;
@@ -312,15 +319,25 @@ final class RecordLog implements MetadataStore, RecordGate {
         return;
       }
       long idleTicks = writing.idleTicks();
-      needsSnapshot |= settings.ageTicks().getAsLong() - snapshotTick >= SNAPSHOT_TICKS;
+      long now = settings.ageTicks().getAsLong();
+      needsSnapshot |= now - snapshotTick >= SNAPSHOT_TICKS;
       if (opened.isEmpty()) {
         open(survey.get());
+      } else if (!needsSnapshot && now - auditTick >= IDLE_CHECK_TICKS) {
+        writing.prepare(
+            "audit-records", writer.orElseThrow()::isWhole, this::audited, this::surveyAgain);
       } else if (needsSnapshot
           || waiters.stream().anyMatch(each -> each.write > logged)
           || (logged < writes && idleTicks >= Ticks.PER_SECOND)
-          || (!hasAllJars && idleTicks >= IDLE_CHECK_TICKS)) {
+          || retriesJars) {
         write(opened.get(), writer.orElseThrow());
       }
+    }
+
+    private void audited(boolean isWhole) {
+      needsSnapshot |= !isWhole;
+      retriesJars = !hasAllJars;
+      auditTick = settings.ageTicks().getAsLong();
     }
 
     private Optional<Place> place() {
@@ -385,9 +402,10 @@ final class RecordLog implements MetadataStore, RecordGate {
                 && new DatasetDirectory(environment.files(), store).mayLackItsMount()) {
               throw new IOException("cannot see " + store + "; mount it, or make it again");
             }
+            Optional<Owner> own = found.owner.filter(it -> it.cluster().equals(settings.cluster()));
             Owner owner =
-                found.owner.isPresent()
-                    ? found.owner.get()
+                own.isPresent()
+                    ? own.get()
                     : records.setOwner(new Owner(generation, settings.cluster()));
             Volumes volumes = Volumes.above(List.of(store), environment.files().mounts());
             return new Place(store, name, owner, fork, volumes, sinceTerm);
@@ -427,6 +445,7 @@ final class RecordLog implements MetadataStore, RecordGate {
       }
       RecordDirectory.Part part = takePart(whole);
       Set<String> needed = jars;
+      retriesJars = false;
       long upTo = writes;
       long revision = version().revision();
       writing.start(
