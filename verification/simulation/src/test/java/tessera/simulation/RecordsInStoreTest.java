@@ -189,6 +189,31 @@ class RecordsInStoreTest extends CountingCluster {
   }
 
   @Test
+  void clusterCanLeaveAStoreThatIsSilent() {
+    serve();
+    world.shared().health().stallUnder(RECORDS, 1000 * SECOND);
+    cluster.setDefaultStore(World.SHARED + "/next");
+    world.eventQueue().runFor(15 * SECOND);
+
+    assertThat(world.shared().filesUnder(World.SHARED + "/next/records")).isNotEmpty();
+  }
+
+  @Test
+  void replacedClusterStaysFencedWithAnotherStore() {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    takeOver();
+    List<String> files = world.shared().filesUnder(STORE);
+    cluster.setDefaultStore(World.SHARED + "/next");
+    cluster.machines().forEach(cluster::start);
+
+    assertThat(ask(adding(1)).toString()).contains("another cluster was started");
+    assertThat(ask(new Request.Cancel("job")).toString()).contains("another cluster was started");
+    world.eventQueue().runFor(70 * SECOND);
+    assertThat(world.shared().filesUnder(STORE)).containsAll(files);
+  }
+
+  @Test
   void servingJobThatHadConfirmedNothingBeginsAgain() {
     cluster.workers().forEach(Machine::refuseSharedWrites);
     Submission job = submit(spec(List.of("--input", "input")).withStore(STORE));

@@ -259,6 +259,9 @@ final class RecordLog implements MetadataStore, RecordGate {
     final StoreRequests writing =
         new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
 
+    private final StoreRequests leaving =
+        new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
+
     Optional<Survey> survey = Optional.empty();
 
     /** The number of the last write that the store has, or 0. */
@@ -272,6 +275,7 @@ final class RecordLog implements MetadataStore, RecordGate {
     private Optional<Owner> opened = Optional.empty();
 
     private Optional<Long> seenNanos = Optional.empty();
+    private boolean sawFormerOwner;
     private boolean placing;
     private boolean deleting;
     private boolean needsSnapshot;
@@ -288,7 +292,7 @@ final class RecordLog implements MetadataStore, RecordGate {
     }
 
     boolean meets(Waiter waiter) {
-      boolean isOwner = isSeenSince(waiter.sinceNanos - LEASE.toNanos());
+      boolean isOwner = isSeenSince(waiter.sinceNanos - LEASE.toNanos()) && mayMoveHere();
       boolean isStored = logged >= waiter.write || Term.isBlank(entries);
       return switch (waiter.need) {
         case STORED -> isOwner && isStored;
@@ -315,6 +319,10 @@ final class RecordLog implements MetadataStore, RecordGate {
               || looking.idleTicks() >= IDLE_CHECK_TICKS)) {
         look();
       }
+      if (begun && !mayMoveHere()) {
+        lookAtFormerOwner();
+        return;
+      }
       if (!begun || survey.isEmpty() || placing || !writing.isReady() || Term.isBlank(entries)) {
         return;
       }
@@ -338,6 +346,34 @@ final class RecordLog implements MetadataStore, RecordGate {
       needsSnapshot |= !isWhole;
       retriesJars = !hasAllJars;
       auditTick = settings.ageTicks().getAsLong();
+    }
+
+    /** The records in the store that the cluster had before this one. */
+    private Optional<RecordDirectory> left() {
+      return former
+          .filter(it -> !it.store().equals(store) && it.fork() == Fork.idIn(entries))
+          .map(it -> new RecordDirectory(environment.files(), it.store(), it.name()));
+    }
+
+    /** Another store must not lift a fence. But a cluster can leave one that is gone for good. */
+    private boolean mayMoveHere() {
+      return sawFormerOwner || leaving.isAway() || left().isEmpty();
+    }
+
+    private void lookAtFormerOwner() {
+      if (leaving.isReady()) {
+        RecordDirectory left = left().orElseThrow();
+        long generation = former.orElseThrow().owner().generation();
+        leaving.start(
+            "look-at-former-records",
+            left::owner,
+            owner -> {
+              sawFormerOwner = true;
+              Optional<Owner> later = owner.filter(it -> it.generation() >= generation);
+              listener.accept(new Survey(left, later, Optional.empty(), false));
+            },
+            () -> {});
+      }
     }
 
     private Optional<Place> place() {
@@ -499,10 +535,7 @@ final class RecordLog implements MetadataStore, RecordGate {
 
     /** Records that stayed in the cluster's former store would pass for its latest. */
     private void deleteBefore(String directory, long log) {
-      Optional<RecordDirectory> left =
-          former
-              .filter(it -> !it.store().equals(store) && it.fork() == Fork.idIn(entries))
-              .map(it -> new RecordDirectory(environment.files(), it.store(), it.name()));
+      Optional<RecordDirectory> left = left();
       if (!deleting) {
         deleting = true;
         scope.start("delete-records", () -> records.deleteBefore(directory, log), this::deleted);
