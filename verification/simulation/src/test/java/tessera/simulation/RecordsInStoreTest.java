@@ -273,6 +273,30 @@ class RecordsInStoreTest extends CountingCluster {
   }
 
   @Test
+  void controllersThatOthersHaveReplacedWaitForAnOperator() {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    Runnable putBack = cluster.ensemble().setAside();
+    cluster.ensemble().loseDisks(cluster.controllers());
+    cluster.machines().forEach(cluster::start);
+    ask(adding(1));
+    cluster.machines().forEach(CountingCluster::takeAway);
+    List<String> files = world.shared().filesUnder(STORE);
+    putBack.run();
+    cluster.machines().forEach(cluster::start);
+
+    client.ask(adding(2), replies::add);
+    world.eventQueue().runFor(70 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(client.lastProblem()).contains("other controllers of this cluster");
+    assertThat(world.shared().filesUnder(STORE)).containsAll(files);
+
+    ask(new Request.AcceptRecords());
+    await(() -> !replies.isEmpty());
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(102));
+  }
+
+  @Test
   void oldCopyOfTheControllersWaitsForAnOperatorAndLeavesTheRecordsAlone() {
     serve();
     cluster.machines().forEach(Machine::kill);

@@ -19,8 +19,9 @@ import tessera.protocol.Wire;
  *
  * <ul>
  *   <li>If the store's belong to another cluster, this one has been replaced, and halts for good.
- *   <li>If that cluster's generation is an earlier one, the store has been put back. That cluster
- *       may be at work all the same, so an operator must choose.
+ *   <li>If that cluster's generation is an earlier one, the store has been put back. If they are
+ *       this cluster's in a later generation, other controllers have been started in place of
+ *       these. Either rival may be at work, so an operator must choose.
  *   <li>If the store's are later, or the controllers have lost the disks that would tell, a {@link
  *       RecordImport} follows. A copy of a cluster leaves its original's alone.
  * </ul>
@@ -39,7 +40,7 @@ public final class RecordCheck {
 
   private Optional<RecordImport> importing = Optional.empty();
 
-  /** An earlier owner whose records an operator has given up. */
+  /** The rival against which an operator has decided. */
   private Optional<Owner> overruled = Optional.empty();
 
   private boolean begun;
@@ -88,7 +89,8 @@ public final class RecordCheck {
     }
     disks = Optional.of(found);
     log.survey().ifPresent(this::review);
-    boolean doubted = found != Disks.INTACT || Term.isBlank(log.entries()) || metadata instanceof Reread;
+    boolean doubted =
+        found != Disks.INTACT || Term.isBlank(log.entries()) || metadata instanceof Reread;
     return !decided && problem().isEmpty() && !(doubted && log.awaitsSurvey());
   }
 
@@ -98,7 +100,11 @@ public final class RecordCheck {
       return Optional.of(
           "has no records, and waits to see whether its store has any: %s. If this cluster is new, \"tessera accept-records\" lets it begin without the store"
               .formatted(log.problem()));
-    } else if (earlierOwner().isPresent()) {
+    } else if (rival().filter(this::isOwn).isPresent()) {
+      return Optional.of(
+          "waits for an operator, since other controllers of this cluster have taken over its records in %s. If they are at work, use them, and stop these. Otherwise run \"tessera accept-records\", and these go on from the store's records"
+              .formatted(log.store()));
+    } else if (rival().isPresent()) {
       return Optional.of(
           "waits for an operator, since %s has gone back to before this cluster took its records over. If another cluster has used the store since, go on with that one. Otherwise run \"tessera accept-records\", and this cluster writes its own records there again"
               .formatted(log.store()));
@@ -113,14 +119,24 @@ public final class RecordCheck {
 
   /** An operator has answered the {@link #doubt}. */
   public void accept() {
-    overruled = earlierOwner();
+    overruled = rival();
   }
 
-  /** The store's owner, if that is another cluster, and of a generation before this one's. */
-  private Optional<Owner> earlierOwner() {
-    long own =
-        log.recordedOwner().filter(this::isOwn).map(Owner::generation).orElse(0L);
-    return log.survey().flatMap(Survey::owner).filter(it -> !isOwn(it) && it.generation() < own);
+  /**
+   * The store's owner, if only an operator can tell whether that or this cluster is to go on. It is
+   * another cluster of an earlier generation, or this one in a generation that it never began.
+   */
+  private Optional<Owner> rival() {
+    Optional<Long> own = log.recordedOwner().filter(this::isOwn).map(Owner::generation);
+    boolean knowsItsImports = disks.equals(Optional.of(Disks.INTACT)) && !isMarked();
+    return log.survey()
+        .flatMap(Survey::owner)
+        .filter(_ -> own.isPresent())
+        .filter(
+            it ->
+                isOwn(it)
+                    ? knowsItsImports && it.generation() > own.orElseThrow()
+                    : it.generation() < own.orElseThrow());
   }
 
   private boolean isOwn(Owner owner) {
@@ -131,7 +147,7 @@ public final class RecordCheck {
   public void begin() {
     disks = Optional.of(Disks.INTACT);
     begun = true;
-    earlierOwner().ifPresent(this::stopUnlessOverruled);
+    rival().ifPresent(this::stopUnlessOverruled);
     log.begin();
   }
 
@@ -162,8 +178,9 @@ public final class RecordCheck {
     if (decided || survey.owner().isEmpty()) {
       return;
     }
-    if (earlierOwner().isPresent()) {
-      stopUnlessOverruled(survey.owner().get());
+    Optional<Owner> rival = rival();
+    if (rival.isPresent() && !(rival.equals(overruled) && isOwn(rival.get()))) {
+      stopUnlessOverruled(rival.get());
     } else if (!isOwn(survey.owner().get())) {
       decided = true;
       log.close();
@@ -194,8 +211,8 @@ public final class RecordCheck {
   }
 
   /** A takeover that has not begun waits by itself. */
-  private void stopUnlessOverruled(Owner earlier) {
-    if (begun && !decided && !overruled.equals(Optional.of(earlier))) {
+  private void stopUnlessOverruled(Owner rival) {
+    if (begun && !decided && !overruled.equals(Optional.of(rival))) {
       decided = true;
       log.close();
       // Only once the writes that are under way are among the entries.
@@ -207,7 +224,9 @@ public final class RecordCheck {
     return survey.head().isPresent()
         && !survey.hasForks()
         && disks.filter(found -> found != Disks.COPIED).isPresent()
-        && (disks.get() == Disks.MAY_LACK_WRITES || survey.head().get().isBeyond(log.entries()));
+        && (disks.get() == Disks.MAY_LACK_WRITES
+            || rival().isPresent()
+            || survey.head().get().isBeyond(log.entries()));
   }
 
   private void takeOverWith(Map<String, byte[]> entries, Map<String, byte[]> more) {

@@ -103,6 +103,9 @@ public final class RecordImport {
           throw new IOException("another cluster has taken them over");
         }
         if (owner.isEmpty()) {
+          // A deposed leader must not pass its successor, which would take it for a rival.
+          scope.<Boolean>call(
+              leads -> metadata.write(Map.of(), Set.of(), () -> leads.complete(true)));
           owner = Optional.of(records.setOwner(new Owner(last.generation() + 1, cluster)));
           scope.sleep(RecordLog.LEASE);
         }
