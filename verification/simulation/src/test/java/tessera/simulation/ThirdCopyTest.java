@@ -150,6 +150,21 @@ class ThirdCopyTest {
     requireThatOnlyReadsGoOn(counters.beginUpdate(), () -> disk.setFreeBytes(1 << 30));
   }
 
+  /** No checkpoint is delayed then, since none begins. */
+  @Test
+  void statusNamesTheWorkerWhileUpdatesAreTurnedAway() {
+    counters = new CountersCluster(1, 1, 3);
+    counters.cluster.controllers().getFirst().colocateWith(counters.worker(0));
+    counters.worker(2).cutPower();
+    counters.runFor(30);
+
+    BooleanSupplier saved = counters.beginUpdate();
+    counters.runFor(30);
+
+    assertThat(saved.getAsBoolean()).isFalse();
+    assertThat(counters.detail()).contains("updates are delayed", "waiting for worker-2");
+  }
+
   @Test
   void readsGoOnWhileAWorkersDiskIsFull() {
     counters = new CountersCluster(1, 1, 3);

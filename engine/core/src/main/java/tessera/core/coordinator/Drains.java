@@ -139,7 +139,9 @@ final class Drains {
     if (worker.isEmpty() && store.isLost(name)) {
       drainLost(name, client);
     } else if (worker.isEmpty()) {
-      client.accept(Reply.badInput("no worker named " + name + " is answering; status lists them"));
+      String message =
+          "no worker named %s is answering; status lists them. A dead one can be drained once, after it has been silent for 10 s (33 s if the leader has just started)";
+      client.accept(Reply.badInput(message.formatted(name)));
     } else if (!tryRelease(worker.get())) {
       client.accept(new Reply.Busy());
     } else {

@@ -39,7 +39,11 @@ record JobView(
 
   Status.Job status() {
     return status(
-        epoch.filter(_ -> !downtime.isRebalancing()).map(Epoch::delay).orElse(waitingFor),
+        epoch
+            .filter(_ -> !downtime.isRebalancing())
+            .map(Epoch::delay)
+            .filter(delay -> !delay.isEmpty())
+            .orElse(waitingFor),
         job.openStep(),
         epoch.map(each -> each.barrier.waitingFor()).orElse(List.of()),
         job.isStopping() ? List.of() : job.metadata().events.counts());
