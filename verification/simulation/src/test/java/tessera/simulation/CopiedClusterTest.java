@@ -104,7 +104,7 @@ class CopiedClusterTest extends ServingCluster {
     cluster.machines().forEach(cluster::start);
     assertThat(ask(new Request.Revoke(77, false))).isEqualTo(new Reply.Accepted());
     // Workers save what they have seen once a second.
-    world.eventQueue().runFor(2 * SECOND);
+    world.eventQueue().runFor(SECOND);
     var _ = stop();
     backup.run();
     cluster.ensemble().metadata().remove(KnownDisks.KEY);
