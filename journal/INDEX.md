@@ -162,6 +162,7 @@ This page is written by journal/make-index.
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
+- [Bound input against 0.3.0, on real processes](measurements/input-against-0.3.0.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
 
 ## Replaced decisions

@@ -221,7 +221,10 @@ record Doubts(
                   Printable.of(first.getFirst()),
                   announced ? "put the header id above it" : "--no-header");
       case IDS, VALUES -> "remove it if it is a header, or else add --no-header";
-      default -> "add --header or --no-header";
+      default ->
+          isFirst
+              ? "add --header or --no-header"
+              : "add --no-header if it is a record; otherwise remove it, or give every file a header and add --header";
     };
   }
 

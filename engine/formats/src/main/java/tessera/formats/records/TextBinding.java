@@ -74,15 +74,22 @@ public final class TextBinding {
         && !content.numericIds()
         && !content.choosesColumns()
         && own.isPresent()
-        // pandas saves an empty frame as "".
-        && another.firstLine().orElseThrow().fields() != 1
-        && hasNames(dialect)
-        && !hasNames(another)) {
+        && hasColumns(dialect)
+        && hasColumns(another)
+        && hasNames(dialect) != hasNames(another)) {
       throw new BadInputException(
           location
-              + ": its first line does not name source and target, as the first file's does; give each file that header, or add --columns 0,1 if this one has another");
+              + (hasNames(dialect)
+                  ? ": its first line does not name source and target, as the first file's does"
+                  : ": its first line names source and target, and the first file's does not")
+              + "; give each file that header, or add --columns 0,1 if each has one of its own");
     }
     return another;
+  }
+
+  /** pandas saves an empty frame as the one line {@code ""}. */
+  private static boolean hasColumns(Dialect dialect) {
+    return dialect.firstLine().filter(shape -> shape.fields() != 1).isPresent();
   }
 
   private static boolean hasNames(Dialect dialect) {
