@@ -48,6 +48,12 @@ class Machine:
         """Changes its command line, from its next start on."""
         self._line = [str(by) if each == str(word) else each for each in self._line]
 
+    def boot_on(self, boot_id):
+        """From its next start on, it takes the text of that file for the id of its machine."""
+        script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
+        own_mounts = "unshare --mount --propagation slave".split()
+        self._line = [*own_mounts, "sh", "-c", script, str(boot_id), *self._line]
+
     def replace(self, recorder):
         """Does what an operator would for a process that ended by itself."""
         status = self.process.returncode

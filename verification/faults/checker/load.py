@@ -50,29 +50,34 @@ class Load:
 
         If shared, sharing.py adds its load, and every second PageRank has URLs for ids.
         """
-        self._job_options = job_options
-        tls = frontier_options(credentials) if credentials else []
-        self._serve("counters")
-        self._serve("frontier", "--port", frontier_port, *tls)
+        self.start_services(frontier_hosts, frontier_port, credentials, job_options)
         draw = random.Random(self._seed)
         ledger = Ledger(25, draw.randint(5, 12), draw.randint(200, 400), draw.randint(100, 2000))
         pageranks = []
         for kind, directory in [(PageRank, "links")] + [(TextPageRank, "urls")] * shared:
             pageranks.append(kind(self._seed, pages=8000, links=50000, iterations=40))
             pageranks[-1].write_input(self._files, directory)
-        for name in ("counters", "frontier"):
-            if not wait_until(lambda: self._commands.job(name).get("state") == "running", 120):
-                raise RuntimeError(f"{name} did not start: see {self._logs}")
-        addresses = ",".join(f"{host}:{frontier_port}" for host in frontier_hosts)
-        self._start_clients(addresses, *([credentials] if credentials else []))
         self._spawn(self._run_batches, ledger)
         self._spawn(self._run_batches, *pageranks)
         if others:
             self._start_others()
         self._spawn(self._use_command_line)
-        self._spawn(self._follow_services)
         if shared:
             self._start_sharing()
+
+    def start_services(self, frontier_hosts, frontier_port, credentials, job_options, jar=None):
+        """Only the counters, the frontier and their Java clients. A jar has counters of our own."""
+        self._job_options = job_options
+        tls = frontier_options(credentials) if credentials else []
+        own = ("--jar", jar, "FragileCounters", "--flag", jar.with_name("never")) if jar else ()
+        self._serve("counters", *own or ["counters"])
+        self._serve("frontier", "frontier", "--port", frontier_port, *tls)
+        for name in ("counters", "frontier"):
+            if not wait_until(lambda: self._commands.job(name).get("state") == "running", 120):
+                raise RuntimeError(f"{name} did not start: see {self._logs}")
+        addresses = ",".join(f"{host}:{frontier_port}" for host in frontier_hosts)
+        self._start_clients(addresses, *([credentials] if credentials else []))
+        self._spawn(self._follow_services)
 
     def start_nights(self):
         """Adds a nightly pipeline of saved graphs and changes, with URLs and numbers in turn."""
@@ -145,10 +150,10 @@ class Load:
         if self._tolerance:
             self._tolerance.watch(name, events)
 
-    def _serve(self, name, *options):
+    def _serve(self, name, *code):
         events = Events(self._recorder, self._logs / f"{name}.events", name, name)
         self._watch(name, events)
-        words = ("run", name, "--name", name, "--events", events.path, *options, *self._job_options)
+        words = ("run", *code, "--name", name, "--events", events.path, *self._job_options)
         self._services.append((self._commands.start(self._logs / f"{name}.log", *words), events))
 
     def _follow_services(self):

@@ -7,7 +7,7 @@ from . import acknowledged, aimed, beyond, frontier, operations, own_jobs, saved
 from . import credentials, isolation, last_copies, loading, ownership, stripes, variations
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
 from . import chains, copies, moves, saved_graphs, shared_tables, stores, voters
-from . import built, built_phases, hardware, kept, odd_graphs, versions
+from . import built, built_phases, hardware, kept, odd_graphs, third_copy, versions
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -61,6 +61,11 @@ NEEDS = {
     copies.copies_through_the_leader: ("isolated",),
     copies.copies_after_deaths_and_drains: ("isolated",),
     copies.copies_after_notice: (),
+    third_copy.third_copy_on_a_controller: ("isolated",),
+    third_copy.third_copy_in_a_store: ("isolated",),
+    third_copy.fourth_copy: ("isolated",),
+    third_copy.reads_beside_a_bad_disk: ("isolated",),
+    third_copy.three_shared_machines: ("isolated",),
     saved_graphs.nights_under_load: ("isolated",),
     saved_graphs.nights_of_urls: ("isolated",),
     saved_graphs.nights_of_numbers: ("isolated",),
