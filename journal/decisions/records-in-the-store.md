@@ -11,7 +11,7 @@ Date: 2027-01-10. Status: standing.
 |---|---|
 | A write is done only once the store has it | Simple, but epochs, checkpoints and reads all write, so an outage would stop everything |
 | A snapshot now and then | Loses what was confirmed since. Records run to tens of megabytes, so one for each update is out |
-| **A log behind the controllers' writes, and a gate for what confirms or deletes** | Chosen. The copy is always a state that the controllers had, so leaders of one cluster need no fence between them. Writes that nobody waits for go together, once a second |
+| **A log behind the controllers' writes, and a gate for what confirms or deletes** | Chosen. The copy is always a state that the controllers had, so leaders of one ensemble need no fence between them. [Two ensembles of one cluster do](../bugs/stores/replaced-controllers-take-the-records-back.md). Writes that nobody waits for go together, once a second |
 
 Deletions wait at the gate as confirmations do. That is also what keeps a replaced cluster from deleting, since it can never get past the last record that its successor read. A full store would then stay full, so it may delete what was cancelled or dropped without the record.
 
