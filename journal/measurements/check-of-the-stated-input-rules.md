@@ -33,13 +33,13 @@ On the old readers, `RoundTripTest` failed in 17 of its 18 formats. On the first
 - **Outside CSV, a link whose source starts with `#` is a comment** among URLs or numbers, below the first 32 KiB, or if the source is just `#`. The test gives `--comment` for such files.
 
 The test also leaves out what the reference says an id without quotes cannot be, and gives `--header` above words between spaces or `\001`.
-Its default seeds pass. With `-Dseeds=500`, 6 of 9,000 files give another graph, each by a published rule and in at most four lines:
+Its default seeds passed. With `-Dseeds=500`, 6 of 9,000 files gave another graph, each by a published rule and in at most four lines:
 
-| File, with `--ids text` | Is read as |
+| File, with `--ids text` | Was read as |
 |---|---|
 | Row numbers before targets that all spell numbers, one of them like `7.0` or `1e3` (twice) | Source, target and weight |
 | One line of CSV with `\001` in an id (twice) | Hive's text |
 | The one line `inf;Paris, Texas` in a `*.csv` | Split at the comma |
 | The one line `"Heroes"<TAB>URL` | The id `Heroes` |
 
-Two more are refused with no option that helps. No option reads `"open<TAB>5"` as two ids.
+Two more were refused with no option that helps. All eight are now refused with the option that settles them, and are rows of `binding.rows`. No option reads `"open<TAB>5"` as two ids.

@@ -43,7 +43,7 @@ public record EdgeSurvey(
   private static final int FEW_RECORDS = 2;
 
   /** How far down a header is looked for. */
-  private static final int FIRST_RECORDS = 10;
+  private static final int FIRST_RECORDS = 128;
 
   /** How far down a list is looked for. */
   private static final int FIRST_TARGETS = 64;
@@ -91,6 +91,7 @@ public record EdgeSurvey(
       FileInput settings = sampled.settings();
       boolean listsAreStated = !settings.syntax().listSeparator().isEmpty();
       if (settings.columns().isEmpty()
+          && schema.format() != Schema.Format.JSON
           && settings.header() != FileInput.Header.NONE
           && !sampled.hasStatedDialect()) {
         sample.refuseHeaders(schema.location());
@@ -336,7 +337,7 @@ public record EdgeSurvey(
       hasRecord = true;
       seen += edges.count();
       // The first line may come alone.
-      if (seen > 2 * FIRST_TARGETS || untilTarget) {
+      if (seen > FIRST_RECORDS || untilTarget) {
         endAtRecord();
       }
     }
@@ -376,13 +377,13 @@ public record EdgeSurvey(
       }
     }
 
-    /** A header that follows a title would pass for an edge. */
+    /** A header that follows a title, or that {@code sort} has moved, would pass for an edge. */
     void refuseHeaders(String location) {
       for (int at = 0; at < Math.min(targets.size(), FIRST_RECORDS) && !options.rows(); at++) {
         if (EdgeColumnNames.ofLinks(List.of(sources.get(at), targets.get(at)))
             == RecordSink.Naming.KNOWN) {
           throw new BadInputException(
-              "%s: the record \"%s %s\" looks like a header; remove any title above it and add --header, or add --columns 0,1 if it is an edge"
+              "%s: the record \"%s %s\" looks like a header; make it the first line and add --header, or add --columns 0,1 if it is an edge"
                   .formatted(
                       location, Printable.of(sources.get(at)), Printable.of(targets.get(at))));
         }

@@ -175,7 +175,17 @@ record Doubts(
     return content.areLinks()
         && later.stream().flatMap(List::stream).noneMatch(names::contains)
         && ((delimited && dialect.separator() == '\t')
-            || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord)));
+            || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord))
+            || (isFirst && !later.isEmpty() && isSpeltApart(names, later)));
+  }
+
+  /** As {@code buyer seller} is above {@code u1 u2}, and {@code Buyer Seller} above small letters. */
+  private boolean isSpeltApart(List<String> names, List<List<String>> later) {
+    List<String> ids = later.stream().flatMap(line -> idsOf(line, sink.content()).stream()).toList();
+    Predicate<String> hasDigit = id -> id.chars().anyMatch(Character::isDigit);
+    Predicate<String> hasCapital = id -> id.chars().anyMatch(Character::isUpperCase);
+    return (names.stream().noneMatch(hasDigit) && ids.stream().allMatch(hasDigit))
+        || (names.stream().allMatch(hasCapital) && ids.stream().noneMatch(hasCapital));
   }
 
   private boolean startsWithWord(List<String> fields) {
@@ -261,6 +271,10 @@ record Doubts(
     List<String> keys = new ArrayList<>();
     Map<String, String> seconds = new HashMap<>();
     boolean repeats = false;
+    // Where some ids are text and others numbers, the spelling of a number shows nothing.
+    boolean mixed =
+        !sink.content().numericIds()
+            && first.stream().anyMatch(line -> line.size() == 3 && !FirstLines.isNumber(line.get(1)));
     for (Iterator<List<String>> lines = records().iterator(); lines.hasNext(); ) {
       List<String> line = lines.next();
       boolean isBad =
@@ -270,7 +284,7 @@ record Doubts(
               || (sink.content().numericIds() && !isWhole(line.get(1)));
       if (isBad) {
         continue;
-      } else if (line.size() == 2 || !mayEndInId(line)) {
+      } else if (line.size() == 2 || !mayEndInId(line, mixed)) {
         return;
       }
       String earlier = seconds.put(line.get(0), line.get(1));
@@ -318,11 +332,13 @@ record Doubts(
   }
 
   /** An id is spelt as the one before it is, unless that is text after a number. */
-  private static boolean mayEndInId(List<String> line) {
-    return isWhole(line.get(2))
-        && (isWhole(line.get(1))
-            ? line.get(1).contains(".") == line.get(2).contains(".")
-            : isWhole(line.get(0)) && !line.get(2).contains("."));
+  private static boolean mayEndInId(List<String> line, boolean mixed) {
+    if (isWhole(line.get(0)) && (mixed || !isWhole(line.get(1)))) {
+      return FirstLines.isNumber(line.get(2));
+    }
+    return isWhole(line.get(1))
+        && isWhole(line.get(2))
+        && line.get(1).contains(".") == line.get(2).contains(".");
   }
 
   private static boolean isWhole(String field) {

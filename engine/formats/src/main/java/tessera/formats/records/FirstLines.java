@@ -30,7 +30,12 @@ record FirstLines(String location, String text, int comment, boolean quotedBreak
 
   /** All that are neither blank nor comments. */
   Stream<String> all() {
-    return (quotedBreaks ? joined() : text.lines()).filter(this::isContent).map(FirstLines::masked);
+    return unmasked().map(FirstLines::masked);
+  }
+
+  /** The same, as they are written. */
+  Stream<String> unmasked() {
+    return (quotedBreaks ? joined() : text.lines()).filter(this::isContent);
   }
 
   /** The first of those. */

@@ -68,6 +68,7 @@ record SeparatorChoice(
     } else if (lines.stream()
         .limit(2)
         .allMatch(line -> has(line, Dialect.HIVE) && !has(line, '\t'))) {
+      refuseCsvLikeHive();
       return Dialect.HIVE;
     } else if (named == '\t' && any(line -> has(line, '\t'))) {
       return '\t';
@@ -94,6 +95,17 @@ record SeparatorChoice(
     return sign;
   }
 
+  /** An id in CSV may hold Hive's sign, and a field of Hive's text may hold commas. */
+  private void refuseCsvLikeHive() {
+    boolean lacking = any(line -> !has(line, Dialect.HIVE));
+    for (char sign : SIGNS) {
+      if (lines.stream()
+          .allMatch(line -> has(line, sign) && (named == ',' || (lacking && fits(line, sign))))) {
+        throw inDoubt(List.of(sign, Dialect.HIVE));
+      }
+    }
+  }
+
   private boolean hasTabs(BitSet fitted) {
     return fitted.stream().anyMatch(at -> has(lines.get(at), '\t'));
   }
@@ -105,6 +117,11 @@ record SeparatorChoice(
     left.removeIf(
         sign -> !fits.apply(sign).get(firstRecord) || (sign == '\t' && !has(first, sign)));
     if (named == ',' && left.contains(',')) {
+      for (char sign : List.of(';', '|')) {
+        if (first.indexOf(sign) > first.indexOf(',') && exceeds(fits.apply(sign), fits.apply(','))) {
+          throw inDoubt(List.of(',', sign));
+        }
+      }
       left.removeIf(sign -> sign == ' ' || first.indexOf(sign) > first.indexOf(','));
       // One tab may be part of a field.
       if (!TABS_BEFORE_COMMA.matcher(first).lookingAt()
@@ -133,7 +150,17 @@ record SeparatorChoice(
     prefer(left, sign -> any(line -> givesTwoUrls(line, sign)));
     prefer(left, sign -> content.kind() == Kind.VECTORS && endsInNumbers(first, sign));
     prefer(left, sign -> !listSeparator.equals(Optional.of(sign.toString())));
-    prefer(left, sign -> sign > ' ' && lines.stream().allMatch(line -> endsFirstWord(line, sign)));
+    List<String> firstWords =
+        left.stream()
+            .filter(this::endsFirstWords)
+            .map(sign -> fieldsOf(first, sign).getFirst())
+            .toList();
+    // In a;b, c the comma ends the first word, and may still be part of the target.
+    prefer(
+        left,
+        sign ->
+            endsFirstWords(sign)
+                || (sign > ' ' && firstWords.stream().anyMatch(word -> has(word, sign))));
     // No option may reach a job's own records, so the documented default holds there.
     prefer(
         left, sign -> sign == ' ' && content.kind() == Kind.RECORDS && !content.choosesColumns());
@@ -254,6 +281,10 @@ record SeparatorChoice(
     return fieldsOf(line, sign).stream()
         .skip(1)
         .allMatch(field -> FirstLines.isNumber(field) || field.matches("[\\[{].*"));
+  }
+
+  private boolean endsFirstWords(char sign) {
+    return sign > ' ' && lines.stream().allMatch(line -> endsFirstWord(line, sign));
   }
 
   /** As in {@code a, b} and {@code a | b}. */

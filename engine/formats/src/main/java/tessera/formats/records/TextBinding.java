@@ -29,6 +29,7 @@ import tessera.formats.records.Content.Kind;
  */
 public final class TextBinding {
   private static final Pattern STARTS_QUOTED = Pattern.compile("(?s)(\"[^\"]*+\")++([ \t].*)?");
+  private static final Pattern ONLY_SOURCE_QUOTED = Pattern.compile("\"[^\"#\t]++\"\t[^\"\\s]");
   private static final Pattern ID_BEFORE_SEPARATOR = Pattern.compile("#[^#\\s]\\S*?[\001;|,]");
 
   private final String location;
@@ -216,6 +217,14 @@ public final class TextBinding {
     boolean given = !settings.syntax().separator().isEmpty();
     boolean blank = separator == ' ' || separator == '\t';
     boolean quoted = !content.keepsSpaces() && isQuoted(header, records);
+    if (quoted && header.isEmpty() && separator == '\t' && quotesMayBeText()) {
+      if (!given) {
+        throw new BadInputException(
+            location
+                + ": its sources are in quotes and its targets are not; add --csv to remove the quotes, or --separator tab if they are part of the ids");
+      }
+      quoted = false;
+    }
     List<String> lines = Stream.concat(header.stream(), records.stream()).toList();
     boolean hasTabs = lines.stream().anyMatch(line -> line.contains("\t"));
     if (content.hasProse()
@@ -260,6 +269,22 @@ public final class TextBinding {
         : !records.isEmpty()
             && STARTS_QUOTED.matcher(records.getFirst()).matches()
             && records.stream().allMatch(line -> line.startsWith("\""));
+  }
+
+  /** A writer that quotes {@code "Heroes"} without need would quote a word beside it too. */
+  private boolean quotesMayBeText() {
+    return content.areLinks()
+        && content.kind() != Kind.REDIRECTS
+        && !content.numericIds()
+        && !format.csv()
+        && content.idPositions().equals(List.of(0, 1))
+        && head(comment())
+            .unmasked()
+            .limit(FirstLines.SAMPLED)
+            .allMatch(
+                line ->
+                    ONLY_SOURCE_QUOTED.matcher(line).lookingAt()
+                        && !FirstLines.isNumber(FirstLines.fieldsOf(line, '\t').get(1)));
   }
 
   /** Whether a space follows every separator, as when a person has typed them. */
