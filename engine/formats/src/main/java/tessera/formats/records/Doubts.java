@@ -179,9 +179,12 @@ record Doubts(
             || (isFirst && !later.isEmpty() && isSpeltApart(names, later)));
   }
 
-  /** As {@code buyer seller} is above {@code u1 u2}, and {@code Buyer Seller} above small letters. */
+  /**
+   * As {@code buyer seller} is above {@code u1 u2}, and {@code Buyer Seller} above small letters.
+   */
   private boolean isSpeltApart(List<String> names, List<List<String>> later) {
-    List<String> ids = later.stream().flatMap(line -> idsOf(line, sink.content()).stream()).toList();
+    List<String> ids =
+        later.stream().flatMap(line -> idsOf(line, sink.content()).stream()).toList();
     Predicate<String> hasDigit = id -> id.chars().anyMatch(Character::isDigit);
     Predicate<String> hasCapital = id -> id.chars().anyMatch(Character::isUpperCase);
     return (names.stream().noneMatch(hasDigit) && ids.stream().allMatch(hasDigit))
@@ -224,7 +227,8 @@ record Doubts(
     boolean announced = settings.header() != FileInput.Header.ABSENT;
     return switch (sink.content().kind()) {
       case REDIRECTS ->
-          "add --redirects-columns OLD,NEW with the names of two columns, or --redirects-columns 0,1 if it is a redirect";
+          "add --redirects-columns OLD,NEW with the names of two columns, or --redirects-columns 0,1 if it is a redirect from %s"
+              .formatted(Printable.of(first.getFirst()));
       case VERTICES ->
           "add --vertices-column %s if it is a header, or else %s"
               .formatted(
@@ -274,7 +278,8 @@ record Doubts(
     // Where some ids are text and others numbers, the spelling of a number shows nothing.
     boolean mixed =
         !sink.content().numericIds()
-            && first.stream().anyMatch(line -> line.size() == 3 && !FirstLines.isNumber(line.get(1)));
+            && first.stream()
+                .anyMatch(line -> line.size() == 3 && !FirstLines.isNumber(line.get(1)));
     for (Iterator<List<String>> lines = records().iterator(); lines.hasNext(); ) {
       List<String> line = lines.next();
       boolean isBad =

@@ -118,7 +118,8 @@ record SeparatorChoice(
         sign -> !fits.apply(sign).get(firstRecord) || (sign == '\t' && !has(first, sign)));
     if (named == ',' && left.contains(',')) {
       for (char sign : List.of(';', '|')) {
-        if (first.indexOf(sign) > first.indexOf(',') && exceeds(fits.apply(sign), fits.apply(','))) {
+        if (first.indexOf(sign) > first.indexOf(',')
+            && exceeds(fits.apply(sign), fits.apply(','))) {
           throw inDoubt(List.of(',', sign));
         }
       }
