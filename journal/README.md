@@ -58,6 +58,10 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [Processes for each job](decisions/isolation.md) | Twelve hostile jobs made no other job recover. Light rounds cost 22% more | 1,494 | Never: a promise depends on them |
 | [Five voters](decisions/five-voters.md) | An update takes as long as with three controllers and a witness | Not counted | Never: a promise depends on them |
 | [Copies by recorded membership](decisions/copies-follow-membership.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
+| [One function for safety](decisions/one-verdict.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
+| [A controller as the third disk](decisions/controller-as-third-disk.md) | Updates go on while one of three workers is away | Not counted | Every cluster has a store |
+| [A fourth copy of older files](decisions/fourth-copy.md) | A killed worker stalls a frontier of 32M URLs for 2 s against 27 to 30 | Not counted | A repair takes as little time |
+| [The records in the store](decisions/records-in-the-store.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
 | [The identity of file systems](decisions/file-system-identity.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
 | [A serving job's saved input](decisions/saved-input.md) | Not measured: it is for safety | Not counted | Never: a promise depends on it |
 | [One function for a job's fate](decisions/job-fate.md) | Not measured: it replaced decisions by the text of errors | Not counted | Never: every failure goes through it |

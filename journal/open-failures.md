@@ -9,6 +9,8 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - **Seen:** `chains_with_a_store` [failed once](../verification/faults/results/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
 - **Seen once:** under notice, `graph export` waited 25 s for one partition.
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
+- By reading: two sets of empty controllers of one cluster that import the store's records at the same instant share a generation. Deleting `store` from `cluster.properties` lifts a fence. `cluster up` of a fenced cluster exits with 0.
+- **Seen once:** after `--from-store` on fewer workers, the first job that published took 19 s in place of 4.
 - A submission that waits for the store to have its record is not refused after 150 s, and its job runs meanwhile. `status` shows a table as `older` while the record of its copy waits for the store.
 - **Seen** in the simulator: if one worker is starved a hundredfold just as another gets notice, the move [misses a grace of 25 s](bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains), and ends as an ordinary recovery.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.

@@ -32,7 +32,7 @@ The first six began with 30313d9d or a little later. Their repeats and the other
 | 0.3.0 on s3proxy is killed under load, upgraded, erased, and started from the store | 1, 7 | Holds. The batch job began again, as after any upgrade |
 | The same on HDFS, with no upgrade | 1 | **Not judged.** Beside two other clusters, a step of its preparation failed, unexamined, and it was stopped before the new cluster was up. So no run saw a batch job go on from a checkpoint |
 | The store is full or unmounted, with a change of leader | 4 | Holds |
-| The store is full, every disk is erased, then `--from-store` | 1 | Nothing acknowledged was lost. **Open, with no case yet:** six unacknowledged updates that reads had shown were undone, with no wait and no word. The guarantees say that what a read saw is never rolled back |
+| The store is full, every disk is erased, then `--from-store` | 1 | Nothing acknowledged was lost. **Open** (`RecordsInStoreTest.readAheadOfAFullStoreIsNotUndoneByTheLossOfEveryDisk`): six unacknowledged updates that reads had shown were undone, with no wait and no word. The guarantees say that what a read saw is never rolled back |
 | Every disk is erased, and the store is unmounted | 3 | **Open:** "there is no job named counters" (`erased-cluster-without-its-mount-answers-as-new`). All was back with the mount |
 | Two of three controllers' disks, with the third up, restarted or behind | 3, 5 | Holds. With a store no operator was needed. Without, the leader waited, and refused `accept-records` when a worker knew better, until the disks were put back |
 | A revoked controller runs at its address, for new commands, Python clients and a worker | 6 | Holds. One claim of progress failed, and was wrong: after all were down, two controllers wait for the third, as documented |

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,22 @@ class RecordsInStoreTest extends CountingCluster {
     var _ = world.shared().health().fill();
     ask(new Request.Cancel("job"));
     await(() -> world.shared().filesUnder(STORE + "/job-1.job").isEmpty());
+  }
+
+  /** The new cluster should wait for an operator, or the read for the store. */
+  @Test
+  @Tag("known-bug")
+  void readAheadOfAFullStoreIsNotUndoneByTheLossOfEveryDisk() {
+    serve();
+    Runnable makeRoom = world.shared().health().fill();
+    client.ask(adding(1), replies::add);
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(get("job")).isEqualTo(101);
+    assertThat(replies).isEmpty();
+    cluster.machines().forEach(Machine::kill);
+    makeRoom.run();
+
+    assertThat(valueInHeir(1)).as("the bug shows").isEqualTo(new TableReply.Value(100));
   }
 
   @Test
