@@ -6,9 +6,11 @@ This page is written by journal/make-index.
 
 - [A night from Python: sets of seeds, frames and anchor text](decisions/a-night-from-python.md)
 - [The shape of the API](decisions/api.md)
+- [A process asks a majority of the controllers before it trusts a node](decisions/asking-a-majority-first.md)
 - [What `--attach` may call a success](decisions/attach.md)
 - [Backups](decisions/backups.md)
 - [Updates and fetches in batches](decisions/batched-tables.md)
+- [The dialect of text is bound once](decisions/bound-dialects.md)
 - [Messages and built graphs](decisions/built-graphs.md)
 - [Changes in place of totals](decisions/changes-in-place-of-totals.md)
 - [Giving a checkpoint the processor first](decisions/checkpoint-first.md)
@@ -18,6 +20,7 @@ This page is written by journal/make-index.
 - [Components and paths on deep graphs](decisions/components-and-paths.md)
 - [Confirming after the store](decisions/confirming-after-the-store.md)
 - [A quorum constraint for five, and why four cannot go on after a loss of power](decisions/constraints-of-five.md)
+- [A controller's disk takes the third copy, and reads go on without one](decisions/controller-as-third-disk.md)
 - [Copies follow recorded membership](decisions/copies-follow-membership.md)
 - [What the core had twice](decisions/core-duplicates.md)
 - [What one lost worker costs](decisions/cost-of-a-loss.md)
@@ -33,6 +36,7 @@ This page is written by journal/make-index.
 - [Five voters in place of the witness](decisions/five-voters.md)
 - [A copied cluster is a fork](decisions/forks.md)
 - [Formulas, compiled onto `sendAlong`](decisions/formulas.md)
+- [A serving job's older files get a fourth copy](decisions/fourth-copy.md)
 - [Serving the whole URLFrontier API](decisions/frontier-api.md)
 - [A frontier's stored queues are converted once](decisions/frontier-conversion.md)
 - [How the frontier lays out 100M URLs](decisions/frontier-layout.md)
@@ -47,6 +51,7 @@ This page is written by journal/make-index.
 - [Graphs as a library](decisions/input-tables.md)
 - [A job's code in processes of its own](decisions/isolation.md)
 - [Jars are kept by content on the controllers' disks](decisions/jars.md)
+- [A job's clock goes on from a recorded date](decisions/job-clock.md)
 - [Typed faults, and one function for a job's fate](decisions/job-fate.md)
 - [Judging machines by the harm that they do](decisions/judging-machines.md)
 - [Kept graphs](decisions/kept-graphs.md)
@@ -73,13 +78,16 @@ This page is written by journal/make-index.
 - [Object stores as teams run them](decisions/object-stores.md)
 - [A controller that comes back with an old or empty disk](decisions/old-disks.md)
 - [Three machines cannot both go on without one and survive the other two](decisions/one-dead-machine-of-three.md)
+- [The cases share one harness](decisions/one-harness-for-cases.md)
 - [One way to read input, and files for what does not fit](decisions/one-input-mechanism.md)
 - [A column means the same in every file of an input](decisions/one-meaning-for-a-column.md)
 - [An epoch starts from one record](decisions/one-record-for-an-epoch.md)
 - [One store for saved files](decisions/one-store.md)
+- [One function decides safety, and silence never lowers the copies](decisions/one-verdict.md)
 - [The output as tasks](decisions/output-as-tasks.md)
 - [Publishing that a deposed leader cannot disturb](decisions/output-commit.md)
 - [Cheaper output](decisions/output-format.md)
+- [An output is read by its manifest](decisions/output-manifest.md)
 - [Ownership of an output, held in the store](decisions/output-ownership.md)
 - [Computing while totals travel](decisions/overlap-in-rounds.md)
 - [`--overwrite` removes only what a job wrote](decisions/overwrite.md)
@@ -92,10 +100,12 @@ This page is written by journal/make-index.
 - [Looking after saved data when its job is not running](decisions/re-replication.md)
 - [Read the store's copy before turning to it](decisions/reading-the-store-first.md)
 - [Recording what a job reads and writes](decisions/reads-and-writes.md)
+- [The records are in the store too](decisions/records-in-the-store.md)
 - [Records that a job parses itself](decisions/records.md)
 - [Recovering after a power loss on a starved machine](decisions/recovery-after-power-loss.md)
 - [Relays: combining, and when to use them](decisions/relays.md)
 - [Releasing, and documents for outsiders](decisions/release.md)
+- [A URL remembers completions for a day, and fails sooner than forget](decisions/remembered-completions.md)
 - [Rounds that workers repeat by themselves](decisions/repeated-rounds.md)
 - [Heaps are reserved, and not lent](decisions/reserved-heaps.md)
 - [Rows, filters and groups in the edge readers](decisions/rows-and-filters.md)
@@ -117,6 +127,9 @@ This page is written by journal/make-index.
 - [The speed of URLs, from compressed bytes to Parquet](decisions/speed-of-urls.md)
 - [Why a split that is read where it lies still opened new paths](decisions/split-boundaries.md)
 - [Starting and stopping a local cluster](decisions/start-up.md)
+- [The order of changes and a table's version are stated](decisions/stated-order.md)
+- [Types are stated, and not read from each value](decisions/stated-types.md)
+- [Headers and ids of vectors are stated](decisions/stated-vectors.md)
 - [Notice, and copies in a store](decisions/store-copies.md)
 - [Stored records grow, and old formats are converted once](decisions/stored-formats.md)
 - [Making a checkpoint cheaper](decisions/stripes.md)
@@ -132,6 +145,7 @@ This page is written by journal/make-index.
 - [Checkpoints that named a file with two copies](decisions/under-replicated-files.md)
 - [Menus, the sort of names and Parquet: URLs against their floors](decisions/urls-against-their-floors.md)
 - [Standard terms, and modules that say what they do](decisions/vocabulary-and-layout.md)
+- [A majority on new disks waits for an operator](decisions/waiting-for-an-operator.md)
 - [What revoking a node replaces](decisions/what-revoking-replaces.md)
 - [Leases let one controller of three prove that it missed nothing](decisions/write-leases.md)
 - [Running on YARN](decisions/yarn.md)
@@ -142,16 +156,21 @@ This page is written by journal/make-index.
 - [An eighth of the target on real machines](measurements/an-eighth-of-the-target.md)
 - [The baseline](measurements/baseline.md)
 - [Tasks, shortcuts and moves on 144 real machines](measurements/beyond-128-workers.md)
+- [An independent check of the records in the store](measurements/check-of-the-records-in-the-store.md)
+- [A check of the tests that the stated rules for input changed](measurements/check-of-the-stated-input-rules.md)
 - [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
 - [Clusters of 100 to 1,000 machines, before the first release](measurements/clusters-before-the-first-release.md)
 - [Rereading the whole tree](measurements/code-review.md)
+- [Copies, drains and reads, checked under load](measurements/copies-under-load.md)
 - [What the fixes since 0.2.0 cost](measurements/cost-of-the-fixes-since-0.2.0.md)
 - [What the fixes since 13fc7636 cost](measurements/cost-of-the-fixes.md)
 - [PageRank, churn and kept graphs of e82d75b0 on 16 cores](measurements/e82d75b0-on-16-cores.md)
 - [A newcomer's try](measurements/first-use.md)
 - [The frontier under load](measurements/frontier-load.md)
 - [The main job on 100 machines](measurements/hundred-machines.md)
+- [Bound input against 0.3.0, on real processes](measurements/input-against-0.3.0.md)
 - [The load of tasks on 16 cores](measurements/load-of-tasks-on-16-cores.md)
+- [The main job after the new rules for input and safety](measurements/main-job-after-the-stated-input.md)
 - [The main job after the move to files](measurements/main-job-on-vms.md)
 - [The new design on 496 real machines](measurements/on-496-machines.md)
 - [PageRank on one machine, before the first release](measurements/one-machine-before-the-first-release.md)
@@ -162,7 +181,6 @@ This page is written by journal/make-index.
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
-- [Bound input against 0.3.0, on real processes](measurements/input-against-0.3.0.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
 
 ## Replaced decisions
@@ -293,6 +311,7 @@ This page is written by journal/make-index.
 - [Three of five controllers elected nobody after a long pause of two](bugs/controller-disks/five-stop-without-two-after-a-long-pause.md)
 - [On a user's ensemble, a controller with a full disk led](bugs/controller-disks/full-controller-leads-on-outside-zookeeper.md)
 - [A leader whose disk hung stopped the cluster](bugs/controller-disks/hung-disk-of-leader-stops-cluster.md)
+- [A leader that had resigned for its hung disk kept the others from electing one](bugs/controller-disks/hung-disk-of-resigned-leader-blocks-the-election.md)
 - [With a standby's disk hung, restarting the leader stopped the cluster](bugs/controller-disks/hung-standby-blocks-election-after-leader-restart.md)
 - [After a failover, adding a worker to end a drain stops all saving](bugs/controller-disks/inherited-waiting-drain-stops-saving.md)
 - [A jar that fitted only the leader's disk stopped the cluster](bugs/controller-disks/jar-that-fits-only-the-leader-stops-the-cluster.md)
@@ -351,6 +370,7 @@ This page is written by journal/make-index.
 - [A serving job built on a corrupt file in `--checkpoints`](bugs/copies/corrupt-file-in-checkpoint-store.md)
 - [A leaving worker that was cut off exited with 0 on an old verdict](bugs/copies/cut-off-leaver-exits-with-0.md)
 - [A worker that is cut off is waited for by every file, job and table](bugs/copies/cut-off-worker-is-waited-for-once-per-file.md)
+- [With one of three workers cut off, two lost disks lost a job](bugs/copies/cut-off-worker-then-two-lost-disks-lose-updates.md)
 - [Damaged stripes passed the check at start](bugs/copies/damaged-stripes-pass-the-check-at-start.md)
 - [A disk that failed under a live worker was never repaired](bugs/copies/dead-disk-is-never-repaired.md)
 - [A drain gave up a version that had two good copies](bugs/copies/drain-gives-up-a-version-with-two-good-copies.md)
@@ -362,6 +382,7 @@ This page is written by journal/make-index.
 - [An emptied store never got a table of 0.2.0 again](bugs/copies/emptied-store-never-gets-an-upgraded-table-again.md)
 - [A failed job could not be backed up after its controllers had lost its jar](bugs/copies/failed-job-cannot-be-backed-up-after-disk-loss.md)
 - [A failing holder made the other workers look cut off](bugs/copies/failing-holder-makes-others-look-cut-off.md)
+- [After any recovery, a frontier's queries waited for disks](bugs/copies/frontier-queries-waited-after-every-recovery.md)
 - [With every disk full, a job that could not load took too long to say so](bugs/copies/full-disks-are-reported-too-late.md)
 - [A job whose result found no room waited for half an hour or more](bugs/copies/full-disks-hold-a-result-for-half-an-hour.md)
 - [A rollback gave up a graph whose workers were being drained](bugs/copies/graph-rollback-gives-up-a-graph-that-is-being-drained.md)
@@ -434,6 +455,7 @@ This page is written by journal/make-index.
 - [A revoked controller could lead on an outside ensemble](bugs/credentials/revoked-controller-takes-the-seat.md)
 - [A revoked node kept the dashboard's token and ZooKeeper's password](bugs/credentials/revoked-node-keeps-the-dashboards-token.md)
 - [Revoking from an older copy of the authority locked the cluster out](bugs/credentials/revoking-from-an-older-authority-locks-out-the-cluster.md)
+- [The leader's seat in an outside ZooKeeper could keep the old password](bugs/credentials/seat-keeps-the-old-password.md)
 - [One slow connection without credentials kept a controller out of the ensemble](bugs/credentials/stranger-blocks-election-port.md)
 - [A stranger could exhaust an executor's memory](bugs/credentials/stranger-exhausts-executor-memory.md)
 - [`status --token` exited with 2 for a client's role](bugs/credentials/token-without-role-exits-with-2.md)
@@ -569,6 +591,7 @@ This page is written by journal/make-index.
 - [A field of the links that first showed after line 100 failed `--where`](bugs/input/json-field-of-links-after-line-100-is-a-bad-record.md)
 - [A field of the links that first showed after line 100 failed `--columns` and `--skip-if`](bugs/input/json-link-member-after-line-100-is-bad.md)
 - [`URL` replaced `url` in a line of JSON](bugs/input/json-member-in-other-case-replaces-the-column.md)
+- [A key that did not count the rows was read as the source](bugs/input/key-column-that-does-not-count-is-read-as-source.md)
 - [Files with their columns in another order had their dimensions mixed up](bugs/input/kmeans-mixes-up-dimensions-of-files-with-reordered-columns.md)
 - [kmeans read pandas' header as a vector](bugs/input/kmeans-reads-header-of-pandas-as-a-vector.md)
 - [`--latest-by` compared times with `+0100` as text](bugs/input/latest-by-ignores-offset-without-colon.md)
@@ -624,6 +647,7 @@ This page is written by journal/make-index.
 - [Redirects led to a third column](bugs/input/redirects-lead-to-a-third-column.md)
 - [`--redirects` under a header such as `New Address,Old Address` led backwards](bugs/input/redirects-under-capitalized-names-lead-backwards.md)
 - [Redirects under `new_address,old_address` led backwards](bugs/input/redirects-under-longer-names-lead-backwards.md)
+- [Redirects under path,target,user were not applied](bugs/input/redirects-under-path-target-user-are-not-applied.md)
 - [Relative links of WAT missed their pages](bugs/input/relative-links-of-wat-miss-their-pages.md)
 - [Relative links with spaces missed their pages](bugs/input/relative-links-with-spaces-miss-their-pages.md)
 - [Removed ids that matched nothing went unnoticed](bugs/input/removed-ids-that-match-nothing-go-unnoticed.md)
@@ -652,9 +676,11 @@ This page is written by journal/make-index.
 - [Text that mentioned a month could not be compared with a date](bugs/input/text-with-a-month-cannot-be-tested-for-equality.md)
 - [Tab-separated files were split at spaces](bugs/input/tsv-empty-field-shifts-columns.md)
 - [TSV output was not read back as it was written](bugs/input/tsv-output-loses-lines-when-read-back.md)
+- [Spark's tuples kept their brackets](bugs/input/tuples-of-spark-keep-their-brackets.md)
 - [An unfinished directory of vertices and edges was read](bugs/input/uncommitted-vertices-and-edges-are-read.md)
 - [The remains of an unfinished `hdfs dfs -put` were read](bugs/input/unfinished-hadoop-copy-is-read.md)
 - [An unusable base left links of WAT relative](bugs/input/unusable-base-of-wat-leaves-links-relative.md)
+- [An unusual header became a link](bugs/input/unusual-header-becomes-a-link.md)
 - [`S3://bucket/x` named a local directory](bugs/input/upper-case-scheme-names-a-directory.md)
 - [UTF-16 that began beyond Latin-1 was read as garbage](bugs/input/utf16-beyond-latin1-is-read-as-garbage.md)
 - [A list of vertices was misread](bugs/input/vertex-list-is-misread.md)
@@ -683,6 +709,7 @@ This page is written by journal/make-index.
 - [With one of three workers cut off, nothing was saved for 35 s](bugs/job-fate/cut-off-worker-stops-saving-for-35-seconds.md)
 - [A deleted checkpoint directory made a batch job leave out healthy workers](bugs/job-fate/deleted-checkpoint-directory-evicts-healthy-workers.md)
 - [A deleted checkpoint directory stopped a batch job's checkpoints, and a drain](bugs/job-fate/deleted-checkpoint-directory-stops-checkpoints-and-drain.md)
+- [A disk was named slow for a few small writes](bugs/job-fate/disk-is-named-slow-for-small-writes.md)
 - [Finished parts of the output did not count as progress](bugs/job-fate/finished-parts-are-no-progress.md)
 - [A worker was left out for another's full disk](bugs/job-fate/full-disk-leaves-out-the-wrong-worker.md)
 - [A job started again on the tables of the checkpoint that it had given up](bugs/job-fate/given-up-checkpoint-is-restored-under-round-0.md)
@@ -889,8 +916,10 @@ This page is written by journal/make-index.
 ## Bugs: [HDFS and S3](bugs/stores/README.md)
 
 - [A store that could not be read passed for a damaged one](bugs/stores/absent-datanodes-pass-for-a-damaged-store.md)
+- [Another store lifted the fence](bugs/stores/another-store-lifts-the-fence.md)
 - [A backup that was paused in its commit destroyed a later backup](bugs/stores/backup-paused-in-its-commit-destroys-a-later-backup.md)
 - [A backup's manifest could have one copy on HDFS](bugs/stores/backups-manifest-has-too-few-copies.md)
+- [The check of a store's copy was reused for other segments](bugs/stores/check-of-a-copy-is-reused-for-other-segments.md)
 - [A column that is saved in one store is lost with the workers if its graph's other store has gone](bugs/stores/column-in-a-new-store-is-lost-with-the-old-one.md)
 - [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
 - [A damaged copy in the store stayed "current"](bugs/stores/damaged-copy-in-the-store-stays-current.md)
@@ -906,6 +935,7 @@ This page is written by journal/make-index.
 - [A lagging Observer NameNode failed commits](bugs/stores/hdfs-observer-namenode-fails-commit.md)
 - [A silent DataNode stalled erasure-coded input again and again](bugs/stores/hdfs-silent-datanode-stalls-erasure-coded-input.md)
 - [An HDFS file that was never closed was read in part](bugs/stores/hdfs-unclosed-file-is-read-in-part.md)
+- [With one of three DataNodes down, only HDFS's superuser could save](bugs/stores/hdfs-user-cannot-save-with-one-datanode-down.md)
 - [A killed backup filled its deleted directory again](bugs/stores/killed-backup-refills-the-deleted-directory.md)
 - [A late delete could remove a later output on some S3 stores](bugs/stores/late-delete-on-a-store-without-conditions.md)
 - [A short outage used up a job's attempts](bugs/stores/late-hdfs-after-power-loss-fails-job.md)
@@ -914,6 +944,7 @@ This page is written by journal/make-index.
 - [One worker without the store stopped all updates](bugs/stores/one-worker-without-the-store-stops-all-updates.md)
 - [A paused backup replaced a later one](bugs/stores/paused-backup-replaces-a-later-backup.md)
 - [`plan` exited with 1 for a mistyped bucket](bugs/stores/plan-exits-with-1-for-mistyped-bucket.md)
+- [Controllers that had been replaced took the records back](bugs/stores/replaced-controllers-take-the-records-back.md)
 - [A restored job forgot its inferred options](bugs/stores/restore-forgets-inferred-options.md)
 - [A restore made a directory outside --checkpoints](bugs/stores/restore-makes-a-directory-outside-checkpoints.md)
 - [`restore` waited for a mistyped bucket in `--checkpoints`](bugs/stores/restore-waits-for-mistyped-checkpoints-bucket.md)
@@ -936,6 +967,7 @@ This page is written by journal/make-index.
 - [A silent store held up a backup to another place](bugs/stores/silent-store-holds-up-a-backup-to-another-place.md)
 - [The store dropped a column before it had the next](bugs/stores/store-drops-a-column-before-it-has-the-next.md)
 - [The store's copy lay under the leader's bare mount point](bugs/stores/store-is-a-bare-mount-point-of-the-leader.md)
+- [A store that was put back under a running cluster](bugs/stores/store-is-put-back-under-its-records.md)
 - [A column in the store was lost with its graph, which was not](bugs/stores/stored-column-is-lost-with-its-unstored-graph.md)
 - [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
