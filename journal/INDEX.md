@@ -916,6 +916,7 @@ This page is written by journal/make-index.
 ## Bugs: [HDFS and S3](bugs/stores/README.md)
 
 - [A store that could not be read passed for a damaged one](bugs/stores/absent-datanodes-pass-for-a-damaged-store.md)
+- [Another store lifted the fence of replaced controllers](bugs/stores/another-store-lifts-the-fence-of-replaced-controllers.md)
 - [Another store lifted the fence](bugs/stores/another-store-lifts-the-fence.md)
 - [A backup that was paused in its commit destroyed a later backup](bugs/stores/backup-paused-in-its-commit-destroys-a-later-backup.md)
 - [A backup's manifest could have one copy on HDFS](bugs/stores/backups-manifest-has-too-few-copies.md)

@@ -290,6 +290,27 @@ class RecordsInStoreTest extends CountingCluster {
   }
 
   @Test
+  void controllersThatOthersHaveReplacedStayFencedWithAnotherStore() {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    Runnable putBack = cluster.ensemble().setAside();
+    cluster.ensemble().loseDisks(cluster.controllers());
+    cluster.machines().forEach(cluster::start);
+    ask(adding(1));
+    cluster.machines().forEach(CountingCluster::takeAway);
+    List<String> files = world.shared().filesUnder(STORE);
+    putBack.run();
+    cluster.setDefaultStore(World.SHARED + "/next");
+    cluster.machines().forEach(cluster::start);
+
+    assertThat(ask(callOf("job", new TableRequest.Get(1))).toString()).contains("has taken over");
+    assertThat(ask(adding(2)).toString()).contains("has taken over");
+    world.eventQueue().runFor(70 * SECOND);
+    assertThat(world.shared().filesUnder(STORE)).containsAll(files);
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(101));
+  }
+
+  @Test
   void controllersThatOthersHaveReplacedWaitForAnOperator() {
     serve();
     cluster.machines().forEach(Machine::kill);

@@ -181,7 +181,7 @@ public final class RecordCheck {
     Optional<Owner> rival = rival();
     if (rival.isPresent() && !(rival.equals(overruled) && isOwn(rival.get()))) {
       stopUnlessOverruled(rival.get());
-    } else if (!isOwn(survey.owner().get())) {
+    } else if (!isOwn(survey.owner().get()) || isOfFormerStore(survey)) {
       decided = true;
       log.close();
       String why =
@@ -208,6 +208,11 @@ public final class RecordCheck {
       Map<String, byte[]> mark = RecordImport.mark(false);
       metadata.write(mark, Set.of(), () -> takeOverWith(log.entries(), mark));
     }
+  }
+
+  /** That has an owner only if others have taken it over, even under this cluster's name. */
+  private boolean isOfFormerStore(Survey survey) {
+    return !survey.records().store().equals(log.store());
   }
 
   /** A takeover that has not begun waits by itself. */

@@ -233,8 +233,8 @@ public record RecordDirectory(FileStore files, String store, String name) {
   }
 
   /** Deletes these, which have moved. Nothing happens if that is only another name for them. */
-  void deleteIfMoved(RecordDirectory present, String cluster) throws IOException {
-    if (owner().filter(owner -> owner.cluster.equals(cluster)).isPresent()) {
+  void deleteIfMoved(RecordDirectory present, Owner mover) throws IOException {
+    if (owner().equals(Optional.of(mover))) {
       files.write(location() + "/moved", new byte[0]);
       boolean same = files.describe(present.location() + "/moved").isPresent();
       files.delete(same ? location() + "/moved" : location());

@@ -363,13 +363,14 @@ final class RecordLog implements MetadataStore, RecordGate {
     private void lookAtFormerOwner() {
       if (leaving.isReady()) {
         RecordDirectory left = left().orElseThrow();
-        long generation = former.orElseThrow().owner().generation();
+        Owner own = former.orElseThrow().owner();
         leaving.start(
             "look-at-former-records",
             left::owner,
             owner -> {
               sawFormerOwner = true;
-              Optional<Owner> later = owner.filter(it -> it.generation() >= generation);
+              Optional<Owner> later =
+                  owner.filter(it -> it.generation() >= own.generation() && !it.equals(own));
               listener.accept(new Survey(left, later, Optional.empty(), false));
             },
             () -> {});
@@ -542,7 +543,8 @@ final class RecordLog implements MetadataStore, RecordGate {
       }
       if (left.isPresent()) {
         scope.start(
-            "delete-former-records", () -> left.get().deleteIfMoved(records, settings.cluster()));
+            "delete-former-records",
+            () -> left.get().deleteIfMoved(records, former.orElseThrow().owner()));
       }
     }
 
