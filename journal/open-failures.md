@@ -6,6 +6,7 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Other leads
 
+- **Seen in one of three full runs:** `ControllersIT.threeSayWhatTheySurviveAndGrowUnderLoadWithoutARestart` kills a controller just after `cluster grow`, and the next leader waited for `accept-records`, though no disk was lost. That is a stop, and new with `DiskCheck`. It showed in 2 of 42 further runs, six at a time. In the one that was looked at, the leader that the test had killed earlier got a new disk id as it rejoined during the growth. So probably `grow` and `status` report five controllers before `DiskRecorder` has written the new ids, and the kill leaves fewer than three known disks.
 - **Seen:** `chains_with_a_store` [failed once](../verification/faults/results/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
 - **Seen once:** under notice, `graph export` waited 25 s for one partition.
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
