@@ -97,6 +97,10 @@ final class Logs {
     // executor sends two a second; the cost was not measured. Turn it on to explain a verdict, or
     // to record a run for RecordedSamplesTest. See journal/decisions/slow-machines.md.
     setLevel("samples", Boolean.getBoolean("tessera.samples") ? Level.FINE : Level.OFF);
+    // Logs each step's times on each worker, which shows who waited for whom. Off because a serving
+    // job has hundreds of steps a second. Turn it on to measure a job, as bench/cluster does. See
+    // journal/measurements/where-the-time-goes.md.
+    setLevel("steps", Boolean.getBoolean("tessera.steps") ? Level.FINE : Level.OFF);
     setLevel("tessera", debug ? Level.FINE : choice.equals("info") ? Level.INFO : Level.WARNING);
     // gRPC warns, with a stack trace, of every stream that a crawler breaks, which would let one
     // fill the log.

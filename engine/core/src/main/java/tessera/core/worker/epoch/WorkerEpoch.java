@@ -17,6 +17,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.api.Input;
 import tessera.core.checkpoint.CheckpointParticipant;
 import tessera.core.checkpoint.RestoreStep;
@@ -71,6 +73,7 @@ import tessera.protocol.spi.Scheduler;
  * on a task, so a snapshot falls exactly between two steps.
  */
 public final class WorkerEpoch {
+  private static final Logger STEPS = LoggerFactory.getLogger("steps");
   private static final int TIMINGS_KEPT = 4;
   private static final int HOT_KEYS_REPORTED = 5;
   private static final int HOT_KEY_TICKS = 2 * Ticks.PER_SECOND;
@@ -312,6 +315,7 @@ public final class WorkerEpoch {
   private byte[] run(EpochMessage.Command command, Step step, Activity general, Costs costs)
       throws IOException {
     Scheduler clock = environment.scheduler();
+    long startNanos = clock.nowNanos();
     StepShuffle stepShuffle = shuffle.begin(command, uncommanded, step);
     activity = () -> stepShuffle.activity(general);
 
@@ -334,7 +338,18 @@ public final class WorkerEpoch {
         (clock.nowNanos() - sentNanos + stepShuffle.threads.waitedNanos()) / 1000;
 
     activity = () -> stepShuffle.activity(general);
+    long receivedNanos = clock.nowNanos();
     byte[] result = step.finish(stepShuffle.threads);
+    if (STEPS.isDebugEnabled()) {
+      STEPS.debug(
+          "{}.{} {}: ran for {} ms, waited {} for messages, finished in {}",
+          epoch,
+          command.step(),
+          step.getClass().getName(),
+          (sentNanos - startNanos) / 1_000_000,
+          (receivedNanos - sentNanos) / 1_000_000,
+          (clock.nowNanos() - receivedNanos) / 1_000_000);
+    }
     // A kernel may have caught the exception, and gone on without part of its input.
     if (tables.diskFailure().isPresent()) {
       throw tables.diskFailure().get();
