@@ -6,7 +6,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import tessera.core.input.Split;
 import tessera.core.shuffle.Grid;
-import tessera.core.shuffle.HopPolicy;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.generate.GeneratedEdges;
@@ -120,7 +119,7 @@ public final class FarBytes {
     Count now = count(tolerance, maxRounds, true);
     System.out.printf(
         "tolerance %s: 0.1.0 %d MB in %d rounds; changes in %d rounds: relayed %d MB (%+.1f%%),"
-            + " with shortcuts %d MB (%+.1f%%)%n",
+            + " direct %d MB (%+.1f%%)%n",
         tolerance,
         before.relayed / 1_000_000,
         before.rounds,
@@ -140,7 +139,6 @@ public final class FarBytes {
     double[] ranks = new double[pages];
     Arrays.fill(ranks, part / pages);
     long[] last = new long[standIns.length];
-    HopPolicy policy = new HopPolicy(grid, ShuffleSettings.DEFAULT.costs());
     Count count = new Count(0, 0, 0);
     for (double change = 1; ; ) {
       Rounding.Rounder rounder = new Rounding.Rounder(rounding.nextStep());
@@ -157,20 +155,15 @@ public final class FarBytes {
         // Another scope begins another series.
         Arrays.fill(last, 0);
       }
-      // They are taken to be open from the third round, and quicker than relays.
-      boolean takesShortcuts = policy.columns() == 1 && count.rounds >= 2;
-      long sent = 0;
       long relayed = count.relayed;
       long direct = count.direct;
       for (Message message : messages) {
         if (!message.toSinks || tolerance > 0 || isLast) {
           int bytes = HEADER_BYTES + bytesOf(message.keys, totals, last, asChanges);
-          direct += (long) bytes * (takesShortcuts ? 1 : message.hops);
-          sent += bytes;
+          direct += bytes;
           relayed += (long) bytes * message.hops;
         }
       }
-      policy.measured(sent * grid.workers(), takesShortcuts ? 3 : 4);
       count = new Count(count.rounds + 1, relayed, direct);
       Rounding.Errors own = rounder.errors();
       rounding.measured(

@@ -1,6 +1,6 @@
 # Bypassing relays
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing for the load only. [Rounds no longer take shortcuts](#removed-from-rounds).
 
 **The problem.** Above 128 workers, 92% of the bytes travel twice. On 600 one-core machines a round spent longer in the network and the kernel than in the executor. But a full mesh [never opened on 400 such machines](relays.md), so no job may depend on one.
 
@@ -26,3 +26,18 @@ Hedged uploads of checkpoints also went to workers outside the writer's row and 
 - No real network has run this. The simulator shows that it is safe, and bytes were counted, but whether 600 connections a machine are quicker there is unknown.
 - Connections stay open, with a greeting every 10 s, even after relays have won.
 - On a saturated network of equal links, the simulator leaves out some workers as slow, with or without shortcuts.
+
+## Removed from rounds
+
+Real networks have since run this twice, and it paid on neither. The code is in efe77a3a.
+
+| Run | Through relays | With shortcuts |
+|---|--:|--:|
+| [A round on 496 one-core machines](../measurements/trials-that-did-not-land.md), in different builds | 3.86 s, 86 MB a worker | 4.78 s, 43 MB |
+| [Rounds of one job](overlap-in-rounds.md), whose ways were inferred | 7.7 s for 28.7 GB | 7.4 s for 33.5 GB |
+
+By the first, using a connection once costs as much as relaying 140 KB, and a pair had 87 KB to send. The trials were too noisy to find that out, and each round ended with one more round trip.
+So the trials, the uncounted batches and their acknowledgements are gone. All are single runs, and a higher threshold was never timed: rounds that send megabytes a pair on more than 128 workers may lose by this.
+
+**The load keeps them.** It opens them only once a worker has moved more than its windows hold, and uses them for a whole stage. A load of URLs fetches about 9 GB a worker at the target's density, or 18 MB a pair among 500: over a hundred times
+that cost. Relayed, [each of those bytes travelled 1.85 times](load-on-wide-clusters.md), on a link that is the load's floor. That is arithmetic: the load has not been timed with and without them.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.core.shuffle.Grid;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.jobs.ledger.Ledger;
 import tessera.jobs.pagerank.PageRank;
@@ -34,7 +32,7 @@ import tessera.testkit.world.EventQueue;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
 
-/** Heavy rounds on a grid bypass their relays where the network lets them, and never need to. */
+/** On a grid, a heavy load bypasses its relays where the network lets it. Rounds never do. */
 class ShortcutsTest {
   private static final int WORKERS = 25;
 
@@ -43,46 +41,40 @@ class ShortcutsTest {
       new ShuffleSettings(12, 8, 64, 48 << 20, new ShuffleSettings.Costs(1, 0));
 
   private final LedgerWorkload.Size size = new LedgerWorkload.Size(16, WORKERS, 2000, 50_000);
-  private final Map<List<Long>, long[]> bytesByStep = new HashMap<>();
-  private final long[] bytesByHop = new long[Grid.SHORTCUT + 1];
 
   /** The pairs of workers that a job connects in any case. */
   private final Set<Set<Machine>> needed = new HashSet<>();
 
+  private final Set<Set<Machine>> exchanging = new HashSet<>();
   private boolean isSaturated = true;
   private long answersOnShortcuts;
   private long answersOnTheGrid;
   private Runnable onAnswerOnShortcut = () -> {};
 
   @Test
-  void onceShortcutsAreOpenBytesTravelOnce() {
+  void heavyRoundsSendOnlyAlongTheGrid() {
     assertThat(run(1, _ -> {})).isEmpty();
     // Of the 24 others, 8 are in a worker's own row or column.
-    assertThat(bytesByStep.values())
-        .anyMatch(
-            bytes -> bytes[Grid.SHORTCUT] > 1.9 * (bytes[Grid.TO_RELAY] + bytes[Grid.TO_OWNER]));
+    assertThat(exchanging).hasSize(WORKERS * 8 / 2).isSubsetOf(needed);
   }
 
   @Test
   void aNetworkThatOpensNoFurtherPathsCostsNoEpoch() {
     assertThat(run(1, stage -> stage.submission().onRound(1, () -> cutOthers(stage)))).isEmpty();
-    assertThat(bytesByHop[Grid.SHORTCUT]).isLessThan(bytesByHop[Grid.TO_RELAY] / 2);
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
-  void shortcutsThatAllGoSilentCostNoEpoch(int seed) {
+  void otherPathsThatAllGoSilentCostNoEpoch(int seed) {
     assertThat(run(seed, stage -> stage.submission().onRound(8, () -> cutOthers(stage)))).isEmpty();
-    assertThat(bytesByHop[Grid.SHORTCUT]).isPositive();
   }
 
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 4})
-  void onAnIdleNetworkLosingShortcutsGetsNobodyLeftOutEither(int round) {
+  void onAnIdleNetworkLosingOtherPathsGetsNobodyLeftOutEither(int round) {
     isSaturated = false;
     assertThat(run(round, stage -> stage.submission().onRound(round, () -> cutOthers(stage))))
         .isEmpty();
-    assertThat(bytesByHop[Grid.SHORTCUT] > 0 || round == 1).isTrue();
   }
 
   @ParameterizedTest
@@ -213,12 +205,7 @@ class ShortcutsTest {
         return;
       }
       switch (envelope.body().orElse(null)) {
-        case EpochMessage.Batch batch -> {
-          List<Long> step = List.of(envelope.epoch(), batch.step());
-          bytesByHop[batch.hop()] += frame.payload().length();
-          bytesByStep.computeIfAbsent(step, _ -> new long[bytesByHop.length])[batch.hop()] +=
-              frame.payload().length();
-        }
+        case EpochMessage.Batch _ -> exchanging.add(Set.of(from, to));
         case EpochMessage.RemoteReadReply _ when !needed.contains(Set.of(from, to)) -> {
           answersOnShortcuts++;
           onAnswerOnShortcut.run();

@@ -16,9 +16,6 @@ public record Grid(int workers, int columns) {
 
   static final int HOPS = 2;
 
-  /** In place of both hops, for what takes one of the {@link Shortcuts}. */
-  public static final int SHORTCUT = 2;
-
   public static Grid of(EpochPlan plan) {
     return new Grid(plan.members().size(), plan.columns());
   }

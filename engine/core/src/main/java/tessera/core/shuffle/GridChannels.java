@@ -2,7 +2,6 @@ package tessera.core.shuffle;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -23,10 +22,10 @@ final class GridChannels {
 
   private final int[][] targets = new int[Grid.HOPS][];
 
-  /** By hop, and last for shortcuts. */
-  final InputChannel[] inputs = new InputChannel[Grid.SHORTCUT + 1];
+  /** By hop. */
+  final InputChannel[] inputs = new InputChannel[Grid.HOPS];
 
-  /** By the rank of the neighbour, or of the end of a shortcut that has been taken. */
+  /** By the rank of the neighbour. */
   final OutputChannel[] outputs;
 
   /** What each thread writes its own messages into. */
@@ -37,9 +36,6 @@ final class GridChannels {
 
   /** For how long all tasks together have waited for credit in this step. */
   final AtomicLong blockedNanos = new AtomicLong();
-
-  /** Where this step takes shortcuts. Set before its tasks start. */
-  private BitSet shortcuts = new BitSet();
 
   GridChannels(EpochContext context, Grid grid) {
     this.grid = grid;
@@ -54,30 +50,10 @@ final class GridChannels {
         outputs[target] = new OutputChannel(target, hop);
       }
     }
-    inputs[Grid.SHORTCUT] = new InputChannel(context, grid, Grid.SHORTCUT);
     for (int thread = 0; thread < context.member().threads(); thread++) {
       threadBatches.add(new OpenBatches());
       relayBatches.add(new OpenBatches());
     }
-  }
-
-  /** From the step's task, before anything is sent. */
-  void takeShortcuts(BitSet ends) {
-    shortcuts = ends;
-    ends.stream()
-        .filter(end -> outputs[end] == null)
-        .forEach(end -> outputs[end] = new OutputChannel(end, Grid.SHORTCUT));
-  }
-
-  /** From the step's task: sends what is left for shortcuts, and waits until all is merged. */
-  void drainShortcuts(long step) {
-    for (int distance = 1; distance < outputs.length && !shortcuts.isEmpty(); distance++) {
-      int end = (self + distance) % outputs.length;
-      if (shortcuts.get(end)) {
-        takeJoined(threadBatches, end).forEach(batch -> outputs[end].post(step, batch));
-      }
-    }
-    shortcuts.stream().forEach(end -> outputs[end].awaitHandled());
   }
 
   boolean hasRelays() {
@@ -148,7 +124,7 @@ final class GridChannels {
 
     /** Begins a message for another worker. May wait for credit. */
     ByteBuffer begin(long step, int destination, int maxBytes) {
-      int neighbour = shortcuts.get(destination) ? destination : grid.next(self, destination);
+      int neighbour = grid.next(self, destination);
       Payload batch = batches[neighbour];
       if (batch != null && batch.length() + HEADER_BYTES + maxBytes > Payload.CAPACITY) {
         batches[neighbour] = null;
@@ -197,8 +173,7 @@ final class GridChannels {
     OutputChannel(int neighbour, int hop) {
       this.neighbour = neighbour;
       this.hop = hop;
-      int planned = context.plan().windowBytes();
-      windowBytes = hop == Grid.SHORTCUT ? Math.min(planned, Payload.CAPACITY) : planned;
+      windowBytes = context.plan().windowBytes();
     }
 
     /** From a task: sends a batch, then waits until there is room for more. */
@@ -213,28 +188,6 @@ final class GridChannels {
         long startNanos = context.scope().nowNanos();
         context.scope().await(wait);
         blockedNanos.addAndGet(context.scope().nowNanos() - startNanos);
-      }
-    }
-
-    /** From a task: sends a batch without waiting. */
-    private void post(long step, Payload batch) {
-      synchronized (this) {
-        inFlightBytes += batch.length();
-      }
-      context.scope().post(() -> transmit(step, batch, false));
-    }
-
-    /** From a task: waits until the receiver has handled everything. */
-    private void awaitHandled() {
-      while (true) {
-        CompletableFuture<Boolean> wait;
-        synchronized (this) {
-          if (inFlightBytes == 0) {
-            return;
-          }
-          wait = room;
-        }
-        context.scope().await(wait);
       }
     }
 

@@ -69,8 +69,7 @@ final class InputChannel {
     columns = grid.columns();
     String name = hop == Grid.TO_RELAY ? "relay" : "merge";
     tasks = new TaskQueue(context.scope(), name, context.member().threads());
-    // Shortcuts have no known sources, so they stay open until they are closed.
-    sources = hop == Grid.SHORTCUT ? 1 : grid.sources(context.self(), hop).length;
+    sources = grid.sources(context.self(), hop).length;
 
     arrived = new int[grid.workers()];
     owedBytes = new int[grid.workers()];
@@ -170,8 +169,7 @@ final class InputChannel {
 
   private void credit(int source, int length) {
     owedBytes[source] += length;
-    if (hop == Grid.SHORTCUT
-        || owedBytes[source] >= context.plan().windowBytes() / CREDITS_PER_WINDOW) {
+    if (owedBytes[source] >= context.plan().windowBytes() / CREDITS_PER_WINDOW) {
       context.streams().send(source, new EpochMessage.Credit(columns, hop, owedBytes[source]));
       owedBytes[source] = 0;
     }

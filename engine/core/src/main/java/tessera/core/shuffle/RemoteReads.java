@@ -17,7 +17,7 @@ import tessera.protocol.Frames;
  * a load that moves much takes {@link Shortcuts}.
  */
 public final class RemoteReads {
-  final Shortcuts shortcuts;
+  private final Shortcuts shortcuts;
   private final EpochContext context;
   private final Grid grid;
 

@@ -1,9 +1,7 @@
 package tessera.core.shuffle;
 
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import tessera.core.step.Step;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Payload;
@@ -11,14 +9,12 @@ import tessera.protocol.Payload;
 /**
  * Carries one worker's messages through the steps of one epoch. Each step's messages take the grid
  * that its command names: the plan's, or where that is direct, perhaps a square one over the same
- * connections. Where it is not, a command for direct exchange means that grid with {@link
- * Shortcuts}.
+ * connections.
  */
 public final class Shuffle {
   private final EpochContext context;
   private final GridChannels planned;
   private final GridChannels square;
-  private final Shortcuts shortcuts;
   private final StepThreads threads;
 
   public Shuffle(EpochContext context, RemoteReads remoteReads) {
@@ -26,7 +22,6 @@ public final class Shuffle {
     Grid grid = Grid.of(context.plan());
     planned = new GridChannels(context, grid);
     square = grid.isDirect() ? new GridChannels(context, Grid.square(grid.workers())) : planned;
-    shortcuts = remoteReads.shortcuts;
     threads = new StepThreads(context, remoteReads);
   }
 
@@ -44,21 +39,12 @@ public final class Shuffle {
    *     own
    */
   public StepShuffle begin(EpochMessage.Command command, long uncommanded, Step step) {
-    boolean mayTakeShortcuts = command.columns() < context.plan().columns();
-    planned.takeShortcuts(mayTakeShortcuts ? openShortcuts() : new BitSet());
     return new StepShuffle(
         context,
         channelsOfWidth(command.columns()),
         threads,
         command.step() + uncommanded,
-        step,
-        mayTakeShortcuts);
-  }
-
-  private BitSet openShortcuts() {
-    CompletableFuture<BitSet> open = new CompletableFuture<>();
-    context.scope().post(() -> open.complete(shortcuts.open()));
-    return context.scope().await(open);
+        step);
   }
 
   public void received(int source, EpochMessage.Batch header, Payload batch) {

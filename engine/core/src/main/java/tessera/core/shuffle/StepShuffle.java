@@ -15,7 +15,7 @@ import tessera.protocol.Payload;
  * The shuffle protocol: how one worker sends, relays and receives the messages of one step.
  *
  * <pre>
- * sending --its tasks have ended, and its shortcuts are merged; it sends counts to relays--> relaying
+ * sending --its tasks have ended; it sends counts to relays--> relaying
  * relaying --all is relayed; it sends its batch counts to the owners--> receiving
  * receiving --every source's count has come, and that many batches are merged--> complete
  * sending --a vote shows that no worker sent anything--> complete
@@ -29,10 +29,6 @@ import tessera.protocol.Payload;
  * counts go hop by hop, a complete worker has every message, and knows that every worker has
  * finished sending.
  *
- * <p>Batches that take {@link Shortcuts} are not counted, since a receiver does not know who will
- * send any. Instead each is acknowledged once it is merged, and its sender waits for that before it
- * sends any count.
- *
  * <p>Flow control cannot deadlock: a sender may wait for a relay and a relay for an owner, but an
  * owner only merges.
  */
@@ -44,15 +40,10 @@ public final class StepShuffle {
   private final long number;
   private final Step step;
 
-  /** The same on all workers. */
-  private final boolean mayTakeShortcuts;
-
   private final AtomicInteger batchesInProgress = new AtomicInteger();
   private final AtomicLong receivingNanos = new AtomicLong();
   private final CompletableFuture<InputChannel.Completed> relayed = new CompletableFuture<>();
   private final CompletableFuture<InputChannel.Completed> merged = new CompletableFuture<>();
-
-  private final CompletableFuture<InputChannel.Completed> byShortcuts = new CompletableFuture<>();
 
   /** Starts handing the step what arrives. */
   StepShuffle(
@@ -60,9 +51,7 @@ public final class StepShuffle {
       GridChannels channels,
       StepThreads threads,
       long number,
-      Step step,
-      boolean mayTakeShortcuts) {
-    this.mayTakeShortcuts = mayTakeShortcuts;
+      Step step) {
     this.context = context;
     this.channels = channels;
     this.threads = threads;
@@ -90,17 +79,12 @@ public final class StepShuffle {
   public long complete() throws IOException {
     receivingNanos.set(0);
     long bytes = 0;
-    channels.drainShortcuts(number);
     if (channels.hasRelays()) {
       channels.finish(number, Grid.TO_RELAY);
       bytes += awaitHop(relayed);
     }
     channels.finish(number, Grid.TO_OWNER);
     bytes += awaitHop(merged);
-    if (mayTakeShortcuts) {
-      context.scope().post(channels.inputs[Grid.SHORTCUT]::closeUncounted);
-      bytes += awaitHop(byShortcuts);
-    }
     return bytes;
   }
 
@@ -113,7 +97,7 @@ public final class StepShuffle {
   }
 
   /**
-   * * From the step's task: ends the step without batch counts. Only if every worker's sending is
+   * From the step's task: ends the step without batch counts. Only if every worker's sending is
    * known to be over, and none sent any.
    */
   public void closeUnused() {
@@ -133,9 +117,6 @@ public final class StepShuffle {
   private void openInputChannels() {
     channels.inputs[Grid.TO_RELAY].open(number, step.mayHaveNext(), this::unpack, relayed);
     channels.inputs[Grid.TO_OWNER].open(number, step.mayHaveNext(), this::unpack, merged);
-    if (mayTakeShortcuts) {
-      channels.inputs[Grid.SHORTCUT].open(number, step.mayHaveNext(), this::unpack, byShortcuts);
-    }
   }
 
   /** Hands the step the messages that are for this worker, and relays the others. */

@@ -96,7 +96,7 @@ final class Barrier {
         number -> new EpochMessage.Command(number, columns, kind, input, common, own),
         report -> {
           if (kind.isRound()) {
-            hopPolicy.measured(report.bytesSent(), scope.nowNanos() - startedNanos);
+            hopPolicy.measured(report.bytesSent());
           }
           done.accept(report);
         });
