@@ -24,6 +24,17 @@ TESSERA, setting = PACKAGE / "tessera", os.environ.get
 ROUNDS = int(setting("ROUNDS", 30))
 CORES = sorted(os.sched_getaffinity(0))
 ENV = {**os.environ, "TESSERA_MEMORY": setting("MEMORY", "3g"), "TMPDIR": str(SCRATCH)}
+# Takes 60% of a core from all ordinary processes, until its parent has gone.
+HOG = """
+import os, time
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(1))
+parent = os.getppid()
+while os.getppid() == parent:
+    until = time.monotonic() + 0.012
+    while time.monotonic() < until:
+        pass
+    time.sleep(0.008)
+"""
 
 
 def call(*words: object) -> str:
@@ -71,9 +82,9 @@ def free_ports() -> int:
 
 
 class Node:
-    def __init__(self, run: "Run", name: str, slot: int, *words: object) -> None:
+    def __init__(self, run: "Run", name: str, slot: int, prefix: list[str], *words: object) -> None:
         self.slot, self.state = slot, run.dir / name
-        self.process = run.spawn(name, *(pinned(slot) if slot >= 0 else []), TESSERA, *words, "--cluster", run.cluster, "--state", self.state)
+        self.process = run.spawn(name, *prefix, TESSERA, *words, "--cluster", run.cluster, "--state", self.state)
 
     def signal(self, number: int) -> None:
         send(family(self.process.pid) if self.process.poll() is None else [], number)
@@ -87,6 +98,7 @@ class Node:
 
 class Run:
     """One job on one fresh cluster. A fault is a function of this, which runs on a thread until the job is over."""
+    host = "127.0.0.1"
 
     def __init__(self, label: str, base: dict[str, Any], own_hosts: bool = False) -> None:
         """With own_hosts each worker has its own address, so that the job takes it for a machine."""
@@ -109,7 +121,10 @@ class Run:
     def add(self, slot: int) -> None:
         name, host = f"w{len(self.nodes)}", f"127.0.0.{2 + len(self.nodes) % 250}"
         machine = ["--listen", host + ":0", "--advertise", host] if self.own_hosts else []
-        self.nodes.append(Node(self, name, slot, "worker", "--name", name, "--threads", 1, *machine))
+        self.launch(name, slot, pinned(slot), "--threads", 1, *machine)
+
+    def launch(self, name: str, slot: int, prefix: list[str], *options: object) -> None:
+        self.nodes.append(Node(self, name, slot, prefix, "worker", "--name", name, *options))
         self.workers.append(self.nodes[-1])
 
     def take(self) -> Node:
@@ -132,8 +147,8 @@ class Run:
         return not self.over.wait(seconds)
 
     def start(self, workers: int) -> None:
-        call(TESSERA, "cluster", "init", self.cluster, "--controllers", f"127.0.0.1:{free_ports()}")
-        self.nodes.append(Node(self, "c0", -1, "controller", "--id", 0, "--dashboard", "127.0.0.1:0"))
+        call(TESSERA, "cluster", "init", self.cluster, "--controllers", f"{self.host}:{free_ports()}")
+        self.nodes.append(Node(self, "c0", -1, [], "controller", "--id", 0, "--dashboard", "127.0.0.1:0"))
         for slot in range(workers):
             self.add(slot)
         deadline = time.monotonic() + 120
@@ -171,6 +186,16 @@ class Run:
         self.over.set()
         thread.join()
         return seconds, status
+
+    def digest(self, ids: str) -> str:
+        """By the job that checks outputs on real clusters."""
+        classes, sources = self.dir / "classes", Path(__file__).resolve().parents[1] / "cluster"
+        call(jdk_tool("javac"), "-cp", PACKAGE / "lib/*", "-d", classes, sources / "Digest.java", sources / "DigestJob.java")
+        call(jdk_tool("jar"), "--create", "--file", self.dir / "digest.jar", "-C", classes, ".")
+        call(TESSERA, "run", "--jar", self.dir / "digest.jar", "DigestJob", "--input", self.dir / "out", "--parquet", ids,
+             "--cluster", self.cluster, "--events", self.dir / "digest")
+        events = map(json.loads, (self.dir / "digest").read_text().splitlines())
+        return [str(event["message"]) for event in events if event["event"] == "note"][-1]
 
     def describe(self) -> str:
         rounds = [event["seconds"] for event in self.events("round")]

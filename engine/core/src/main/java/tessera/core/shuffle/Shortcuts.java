@@ -7,9 +7,9 @@ import tessera.core.rpc.SparePaths;
 import tessera.protocol.EpochPlan;
 
 /**
- * The workers that a load may fetch from directly, although the grid would relay its reads. Each pair
- * decides for itself, by whether its connection has opened, so no job depends on any. Runs on the
- * event loop. See journal/decisions/shortcuts.md.
+ * The workers that a load may fetch from directly, although the grid would relay its reads. Each
+ * pair decides for itself, by whether its connection has opened, so no job depends on any. Runs on
+ * the event loop. See journal/decisions/shortcuts.md.
  */
 final class Shortcuts {
   private final EpochContext context;
@@ -40,8 +40,7 @@ final class Shortcuts {
 
   /** Whether one is open, once this worker has begun to open them. */
   boolean isOpenTo(int other) {
-    return dialling
-        && context.streams().sparePaths().isUsable(context.plan().addressOf(other));
+    return dialling && context.streams().sparePaths().isUsable(context.plan().addressOf(other));
   }
 
   private IntStream following(int count) {

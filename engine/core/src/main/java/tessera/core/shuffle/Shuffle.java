@@ -40,11 +40,7 @@ public final class Shuffle {
    */
   public StepShuffle begin(EpochMessage.Command command, long uncommanded, Step step) {
     return new StepShuffle(
-        context,
-        channelsOfWidth(command.columns()),
-        threads,
-        command.step() + uncommanded,
-        step);
+        context, channelsOfWidth(command.columns()), threads, command.step() + uncommanded, step);
   }
 
   public void received(int source, EpochMessage.Batch header, Payload batch) {

@@ -47,11 +47,7 @@ public final class StepShuffle {
 
   /** Starts handing the step what arrives. */
   StepShuffle(
-      EpochContext context,
-      GridChannels channels,
-      StepThreads threads,
-      long number,
-      Step step) {
+      EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
     this.context = context;
     this.channels = channels;
     this.threads = threads;
