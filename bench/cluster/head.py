@@ -1,4 +1,5 @@
 """Runs a table of cases from the head, and appends a line for each to the file "summary"."""
+import gzip
 import json
 import math
 import statistics
@@ -124,14 +125,13 @@ class Head:
         points.wait_for_all([f"{name}/back/{host}" for host in victims], 25)
         if summary.values(events, "done") and case.workload not in ("empty", "warm", "import"):
             self.unchecked.append(case)
-        reporting = [f"{name}/usage/{host}" for host in self.machine.workers if host not in absent and not points.reached(f"{name}/struck/{host}")]
-        points.wait_for_all(reporting, 3)
-        by_host = {point.rsplit("/", 1)[1]: points.measured[point] for point in reporting if point in points.measured}
-        (self.machine.results / f"{name}.usage.json").write_text(json.dumps({"started": started, "workers": by_host}))
-        reports = list(by_host.values())
-        say(self.machine, " ".join(words + usage.words(reports)))
-        with open(self.machine.results / "phases", "a") as file:
-            print(name, *usage.table(reports, events, started), sep="\n", file=file)
+        machine = self.machine
+        reporting = [f"{name}/usage/{host}" for host in (*machine.workers, *machine.stores, *machine.controllers) if host not in absent]
+        points.wait_for_all(reporting, 8)
+        by_host = {point.rsplit("/", 1)[1]: points.measured.pop(point) for point in reporting if point in points.measured}
+        with gzip.open(machine.results / f"{name}.usage.json.gz", "wt", compresslevel=1) as file:
+            json.dump({"started": started, "machines": by_host}, file)
+        say(machine, " ".join(words + usage.words([each for each in by_host.values() if each["role"] == "worker"])))
 
     def run_six(self, case, workers):
         """Starts six jobs together. The last line counts the faults, slow machines and workers left out, of which there should be none."""

@@ -35,6 +35,7 @@ class Machine:
         self.stores = hosts(options.stores) if options.stores else []
         roles = {"head": [self.head], "controller": self.controllers, "store": self.stores}
         self.role = next((role for role, its in roles.items() if self.host in its), "worker")
+        os.environ["TESSERA_JAVA_OPTS"] = os.environ.get("TESSERA_JAVA_OPTS", "") + " -Dtessera.steps=true"
         if self.stores:
             os.environ["HADOOP_CONF_DIR"] = str(KIT / "one-copy")
 

@@ -1,5 +1,4 @@
-"""Measures what a worker's machine uses: processor time and bytes sent in each phase of a job, memory, and peers."""
-import bisect
+"""Measures what a machine uses during a job: processor time, bytes, memory and peers."""
 import contextlib
 import itertools
 import os
@@ -11,9 +10,10 @@ from pathlib import Path
 
 from faults import interface
 
-SAMPLE_SECONDS = 0.5
-SAMPLES_PER_PEER_COUNT = 40
-COLUMNS = ("wall", "executor", "idle", "datanode", "other", "MB-sent", "MB-received", "disk-MB")
+SAMPLE_SECONDS = 0.25
+SAMPLES_PER_PEER_COUNT = 80
+# All are running totals. "job" is the user time of the job's processes, "other" all else that ran, and "probes" the milliseconds of a fixed loop.
+COLUMNS = ("wall", "job", "other", "stolen", "iowait", "idle", "MB-sent", "MB-received", "MB-read", "MB-written", "probes", "samples")
 ESTABLISHED = "01"
 
 
@@ -35,16 +35,30 @@ def resident_bytes(pid):
         return 0
 
 
-def processor_seconds(pid):
+def user_seconds(pid):
     try:
-        return sum(map(int, Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13])) / os.sysconf("SC_CLK_TCK")
+        return int(Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11]) / os.sysconf("SC_CLK_TCK")
     except OSError:
         return 0
 
 
-def idle_and_all_seconds():
-    ticks = [int(word) / os.sysconf("SC_CLK_TCK") for word in Path("/proc/stat").read_text().split(None, 9)[1:9]]
-    return ticks[3] + ticks[4], sum(ticks)
+def machine_seconds():
+    """Of all cores: busy, taken by the host, idle while a disk is awaited, and otherwise idle."""
+    user, nice, system, idle, iowait, irq, softirq, stolen = (
+        int(word) / os.sysconf("SC_CLK_TCK") for word in Path("/proc/stat").read_text().split(None, 9)[1:9])
+    return user + nice + system + irq + softirq, stolen, iowait, idle
+
+
+def disk_megabytes():
+    counts = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
+    return [int(counts[name]) * 1024 / 1e6 for name in ("pgpgin", "pgpgout")]
+
+
+def probe_milliseconds():
+    """Shows how fast a core is just now, which on a shared host depends on the neighbours."""
+    start = time.thread_time()
+    sum(range(20_000))
+    return (time.thread_time() - start) * 1e3
 
 
 def peer_count(pids):
@@ -59,70 +73,40 @@ def peer_count(pids):
 
 
 def report(machine, remote, table):
-    """A worker's side: samples each case, and sends the head its peaks and a row of COLUMNS for each sample."""
+    """Samples each case, and sends the head the peaks, a row of COLUMNS for each sample, and the steps in the log."""
     sent = Path(f"/sys/class/net/{interface(machine)}/statistics/tx_bytes")
+    log = machine.results / "worker.log"
     for case in table:
         remote.wait(f"{case.name}/starting")
         ended = threading.Event()
         threading.Thread(target=lambda: (remote.wait(f"{case.name}/ended"), ended.set()), daemon=True).start()
-        # The oldest is the worker itself, should its children's commands match too.
-        workers, datanodes = machine.pids("worker")[:1], machine.pids("datanode")
-        peak, peers, rows, children = 0, 0, [], {}
+        logged = log.stat().st_size if log.exists() else 0
+        peak, peers, probes, rows, used, children, nodes = 0, 0, 0, [], [], {}, []
         for sample in itertools.count(1):
-            pids = [pid for worker in workers for pid in family(worker)]
+            # The oldest is the node itself, should its children's commands match too. A victim's is replaced.
+            if sample % 8 == 1 and not any(map(family, nodes)):
+                nodes = machine.pids(machine.role)[:1]
+            pids = [pid for node in nodes for pid in family(node)]
             peak = max(peak, sum(map(resident_bytes, pids)))
-            children |= {pid: max(children.get(pid, 0), processor_seconds(pid)) for pid in pids[1:]}
-            executor, datanode = sum(children.values()), sum(map(processor_seconds, datanodes))
-            idle, total = idle_and_all_seconds()
-            megabytes = [int(count) / 1e6 for count in (sent.read_text(), sent.with_name("rx_bytes").read_text(), shutil.disk_usage(machine.state).used)]
-            rows.append([round(value, 2) for value in (time.time(), executor, idle, datanode, total - executor - idle - datanode, *megabytes)])
+            children |= {pid: max(children.get(pid, 0), user_seconds(pid)) for pid in pids[1:]}
+            job, (busy, *unused) = sum(children.values()), machine_seconds()
+            traffic = [int(path.read_text()) / 1e6 for path in (sent, sent.with_name("rx_bytes"))]
+            probes += probe_milliseconds()
+            rows.append([round(value, 2) for value in (time.time(), job, busy - job, *unused, *traffic, *disk_megabytes(), probes, sample)])
+            used.append(shutil.disk_usage(machine.state).used)
             if sample % SAMPLES_PER_PEER_COUNT == 0:
                 with contextlib.suppress(OSError):
                     peers = max(peers, peer_count(pids))
             if ended.is_set():
                 break
             ended.wait(SAMPLE_SECONDS)
-        disk = int(max(row[-1] for row in rows) - rows[0][-1])
-        remote.send(f"{case.name}/usage/{machine.host}", {"resident-MB": peak // 1_000_000, "disk-MB": disk, "peers": peers, "rows": rows})
+        lines = log.read_bytes()[logged:].decode(errors="replace").splitlines() if log.exists() else []
+        remote.send(f"{case.name}/usage/{machine.host}", {
+            "role": machine.role, "resident-MB": peak // 1_000_000, "disk-MB": (max(used) - used[0]) // 1_000_000, "peers": peers, "rows": rows,
+            "log": [line for line in lines if " steps: " in line or " StepCosts: " in line]})
 
 
 def words(reports):
     """The head's side: what the summary says of the peaks."""
     peaks = {label: [each[label] for each in reports] for label in ("resident-MB", "disk-MB", "peers") if reports}
     return [f"{label} median={statistics.median(values):.0f} max={max(values)}" for label, values in peaks.items()]
-
-
-def phases(events):
-    """The intervals of each phase, in seconds from the job's start."""
-    def intervals(kind):
-        return [(event["at"] - event["seconds"], event["at"]) for event in events if event["event"] == kind]
-
-    def overlaps_checkpoint(start, end):
-        return any(min(end, saved) - max(start, begun) > (end - start) / 10 for begun, saved in intervals("checkpoint"))
-
-    rounds = intervals("round")[1:]
-    return {"loading": intervals("loaded")[:1],
-            "plain round": [each for each in rounds if not overlaps_checkpoint(*each)],
-            "round beside a checkpoint": [each for each in rounds if overlaps_checkpoint(*each)],
-            "recovery": intervals("recovery"),
-            "output": intervals("pass")[-1:],
-            "whole job": intervals("done")}
-
-
-def interpolate(rows, moment):
-    after = min(max(bisect.bisect(rows, [moment]), 1), len(rows) - 1)
-    before = rows[after - 1]
-    part = (moment - before[0]) / (rows[after][0] - before[0])
-    return [old + part * (new - old) for old, new in zip(before, rows[after])]
-
-
-def table(reports, events, started):
-    """A line for each phase, with what the mean worker used in it. The machines' clocks must agree."""
-    series = [each["rows"] for each in reports if len(each["rows"]) > 1]
-    lines = []
-    for phase, intervals in phases(events).items():
-        used = [[new - old for old, new in zip(interpolate(rows, started + start), interpolate(rows, started + end))]
-                for start, end in intervals for rows in series]
-        if used:
-            lines.append(f"  {phase}: " + " ".join(f"{label}={statistics.mean(column):.2f}" for label, column in zip(COLUMNS, zip(*used))))
-    return lines
