@@ -17,6 +17,15 @@ public interface PreparedExchange {
   /** Sends what is still to be sent, once all of this worker's kernels have returned. */
   void send(TaskThreads threads) throws IOException;
 
+  /** Takes how long some of a partition's work took. Callable from any thread. */
+  @FunctionalInterface
+  interface Costs {
+    void add(int partition, long nanos);
+  }
+
+  /** After {@link #send}, while that travels: merges the values that stay in their partition. */
+  void mergeInternal(TaskThreads threads, Costs costs) throws IOException;
+
   /** Merges values into the pending version of their table, or keeps them for {@link #finish}. */
   void receive(ByteBuffer message);
 

@@ -143,6 +143,10 @@ final class RoundStep implements Step {
             (thread, _) ->
                 vote.send(thread, runner.placement.workers(), accumulatorsByThread.values()));
       }
+      threads.endSending();
+      for (PreparedExchange exchange : runner.exchanges) {
+        exchange.mergeInternal(threads, this::addCost);
+      }
     } catch (RuntimeException e) {
       throw blame("", e);
     }
@@ -236,9 +240,13 @@ final class RoundStep implements Step {
       throw failure(run, files, e);
     } finally {
       run.end();
-      runner.kernelMicros.merge(index, (thread.nowNanos() - startNanos) / 1000, Long::sum);
+      addCost(index, thread.nowNanos() - startNanos);
       busy.setRelease(thread.index(), 0);
     }
+  }
+
+  private void addCost(int partition, long nanos) {
+    runner.kernelMicros.merge(partition, nanos / 1000, Long::sum);
   }
 
   private Failure.At failure(KernelRun run, PartitionParts files, Throwable thrown) {

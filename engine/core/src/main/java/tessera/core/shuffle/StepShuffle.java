@@ -15,7 +15,7 @@ import tessera.protocol.Payload;
  * The shuffle protocol: how one worker sends, relays and receives the messages of one step.
  *
  * <pre>
- * sending --its tasks have ended; it sends counts to relays--> relaying
+ * sending --it has no more to send; it sends counts to relays--> relaying
  * relaying --all is relayed; it sends its batch counts to the owners--> receiving
  * receiving --every source's count has come, and that many batches are merged--> complete
  * sending --a vote shows that no worker sent anything--> complete
@@ -23,7 +23,8 @@ import tessera.protocol.Payload;
  *
  * <p>The step's task sends on the {@link #threads}, and then calls {@link #complete} or {@link
  * #closeUnused}. Batches may arrive, and are merged, in every state. With a direct {@link Grid}
- * there is no relaying.
+ * there is no relaying. A step that {@linkplain StepThreads#endSending ends its sending} early does
+ * the rest of its work in the later states.
  *
  * <p>The last batch to each neighbour carries the number of batches that were sent to it. Because
  * counts go hop by hop, a complete worker has every message, and knows that every worker has
@@ -45,6 +46,8 @@ public final class StepShuffle {
   private final CompletableFuture<InputChannel.Completed> relayed = new CompletableFuture<>();
   private final CompletableFuture<InputChannel.Completed> merged = new CompletableFuture<>();
 
+  private boolean sending = true;
+
   /** Starts handing the step what arrives. */
   StepShuffle(
       EpochContext context, GridChannels channels, StepThreads threads, long number, Step step) {
@@ -54,7 +57,7 @@ public final class StepShuffle {
     this.number = number;
     this.step = step;
     channels.blockedNanos.set(0);
-    threads.begin(number, channels.threadBatches, step::receive);
+    threads.begin(number, channels.threadBatches, step::receive, this::endSending);
     context.scope().post(this::openInputChannels);
   }
 
@@ -75,11 +78,11 @@ public final class StepShuffle {
   public long complete() throws IOException {
     receivingNanos.set(0);
     long bytes = 0;
+    endSending();
     if (channels.hasRelays()) {
-      channels.finish(number, Grid.TO_RELAY);
       bytes += awaitHop(relayed);
+      channels.finish(number, Grid.TO_OWNER);
     }
-    channels.finish(number, Grid.TO_OWNER);
     bytes += awaitHop(merged);
     return bytes;
   }
@@ -98,6 +101,13 @@ public final class StepShuffle {
    */
   public void closeUnused() {
     context.scope().post(() -> List.of(channels.inputs).forEach(InputChannel::closeUncounted));
+  }
+
+  private void endSending() {
+    if (sending) {
+      sending = false;
+      channels.finish(number, channels.hasRelays() ? Grid.TO_RELAY : Grid.TO_OWNER);
+    }
   }
 
   /** Once a hop is complete none of its input channel's tasks is running, so any slot is free. */

@@ -34,6 +34,7 @@ public final class StepThreads implements TaskThreads {
   private final AtomicReference<@Nullable Throwable> firstThrown = new AtomicReference<>();
   private Consumer<ByteBuffer> local = _ -> {};
   private List<OpenBatches> batches = List.of();
+  private Runnable onEndOfSending = () -> {};
   private volatile @Nullable Loop firstLoop;
   private long step;
 
@@ -47,7 +48,12 @@ public final class StepThreads implements TaskThreads {
   }
 
   /** Turns to the next step, whose messages for this worker go straight to {@code receiver}. */
-  void begin(long nextStep, List<OpenBatches> byThread, Consumer<ByteBuffer> receiver) {
+  void begin(
+      long nextStep,
+      List<OpenBatches> byThread,
+      Consumer<ByteBuffer> receiver,
+      Runnable endSending) {
+    onEndOfSending = endSending;
     step = nextStep;
     firstLoop = null;
     batches = byThread;
@@ -72,6 +78,14 @@ public final class StepThreads implements TaskThreads {
   /** The longest that any thread has spent on answers from other workers. */
   public long waitedNanos() {
     return threads.stream().mapToLong(thread -> thread.waitedNanos).max().orElse(0);
+  }
+
+  @Override
+  public void endSending() {
+    // A step that has sent nothing may yet end without counts.
+    if (bytesSent() > 0) {
+      onEndOfSending.run();
+    }
   }
 
   @Override

@@ -22,6 +22,12 @@ public interface TaskThreads {
     forEach(count(), finish);
   }
 
+  /**
+   * Between loops: the step will send no more messages and ask for nothing. Its last batches then
+   * travel while it does the rest of its work, and other workers need not wait for that.
+   */
+  default void endSending() {}
+
   /** The same threads, of which only so many work at once. */
   default TaskThreads atMost(int limit) {
     TaskThreads all = this;

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.kernel.PreparedExchange;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.graph.Graph;
@@ -32,11 +34,12 @@ import tessera.graph.layout.TargetBlock;
  *
  * <ol>
  *   <li>A kernel computes its partition's values a block at a time. While they are in the cache,
- *       they are merged along the internal edges and those to popular targets, and sent to mirrors.
- *       They are also kept.
+ *       they are merged along the edges to popular targets, and sent to mirrors. They are also
+ *       kept.
  *   <li>Once all kernels have returned, {@link #send} copies the values to the bins of the external
  *       edges, sums each target block's bin, and sends the totals. If the bins do not fit in the
  *       {@link RoundMemory} together, the target blocks take turns, in several <em>passes</em>.
+ *   <li>While the totals travel, {@link #mergeInternal} merges the values along the internal edges.
  * </ol>
  */
 public final class Scatter {
@@ -52,7 +55,11 @@ public final class Scatter {
   private record Bin(TargetBlock block, int start) {}
 
   /** A block whose values this round has computed. */
-  private record Computed(KeptValues kept, int number, int slots) {}
+  private record Computed(EdgePartition partition, KeptValues kept, int number) {
+    EdgePartition.Block block() {
+      return partition.blocks().get(number);
+    }
+  }
 
   /** What one thread works in. The lengths of the arrays are powers of two. */
   private record Workspace(long[] values, long[] totals, ReadBuffers buffers) {}
@@ -123,9 +130,8 @@ public final class Scatter {
         lists.evaluate(values, merger.merger(), byThread[thread.index()].buffers);
       }
       own.put(number, values, block.sources().slots());
-      byTile[block.sources().tile()] = new Computed(own, number, block.sources().slots());
+      byTile[block.sources().tile()] = new Computed(partition, own, number);
       scatterSkewed(block.sources(), thread);
-      mergeInternal(partition.partition(), block, thread);
     }
     // The vertices after the last source.
     evaluation.evaluate(partition.blocks().size(), next, partition.vertices().count(), values);
@@ -145,6 +151,27 @@ public final class Scatter {
     }
     // Row 0 is no target's.
     threads.forEach(Math.min(1, popularTotals.length - 1), (thread, _) -> sendPopular(thread));
+  }
+
+  /** Ends a round's {@link #send}. */
+  public void mergeInternal(TaskThreads threads, PreparedExchange.Costs costs) throws IOException {
+    if (kept.isEmpty()) {
+      return;
+    }
+    // The partitions take turns, so that threads seldom merge into one at once.
+    List<Computed> blocks =
+        Arrays.stream(byTile)
+            .filter(Objects::nonNull)
+            .sorted(Comparator.comparingInt(Computed::number))
+            .toList();
+    threads.forEach(
+        blocks.size(),
+        (thread, item) -> {
+          long startNanos = thread.nowNanos();
+          Computed computed = blocks.get(item);
+          mergeInternal(computed, thread);
+          costs.add(computed.partition.partition(), thread.nowNanos() - startNanos);
+        });
     forgetValues();
   }
 
@@ -246,13 +273,15 @@ public final class Scatter {
     }
   }
 
-  private void mergeInternal(int partition, EdgePartition.Block block, TaskThread thread) {
+  private void mergeInternal(Computed computed, TaskThread thread) {
+    int partition = computed.partition.partition();
+    long[] values = valuesOf(computed, thread);
     Workspace own = byThread[thread.index()];
-    for (EdgePartition.InternalRows each : block.internal()) {
+    for (EdgePartition.InternalRows each : computed.block().internal()) {
       if (reachesSinks || !each.toSinks()) {
         int rows = each.targets().length();
         long[] totals = clearTotals(own, rows);
-        each.rows().mergeInto(totals, 0, own.values, merger, own.buffers);
+        each.rows().mergeInto(totals, 0, values, merger, own.buffers);
         outbound.local.mergeAt(partition, each.targets().read(own.buffers), totals, 0, rows);
       }
     }
@@ -264,7 +293,7 @@ public final class Scatter {
     if (computed == null) {
       Arrays.fill(values, merger.neutral());
     } else {
-      computed.kept.get(computed.number, values, computed.slots);
+      computed.kept.get(computed.number, values, computed.block().sources().slots());
     }
     return values;
   }

@@ -178,6 +178,13 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
     for (RowScatter scatter : rowScatters.values()) {
       scatter.send(threads);
     }
+  }
+
+  @Override
+  public void mergeInternal(TaskThreads threads, Costs costs) throws IOException {
+    for (Scatter scatter : scatters.values()) {
+      scatter.mergeInternal(threads, costs);
+    }
     local.deleteRoundFiles();
   }
 

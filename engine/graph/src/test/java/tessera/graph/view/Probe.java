@@ -296,6 +296,7 @@ final class Probe {
       int[] partitions = placement.partitionsOf(worker);
       threads.forEach(partitions.length, (thread, item) -> runKernel(partitions[item], thread));
       exchange.send(threads);
+      exchange.mergeInternal(threads, (_, _) -> {});
     }
 
     private void runKernel(int partition, TaskThread thread) {
