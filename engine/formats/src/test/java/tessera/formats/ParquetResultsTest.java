@@ -4,11 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -37,7 +40,9 @@ import tessera.api.BadInputException;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 import tessera.formats.parquet.ParquetResults;
+import tessera.formats.records.DeltaPacking;
 import tessera.internal.ByteSink;
+import tessera.protocol.rows.TextPage;
 
 /** Parquet's own library reads what Tessera's encoders wrote. */
 class ParquetResultsTest {
@@ -94,6 +99,75 @@ class ParquetResultsTest {
     List<RowGroup> groups = writeAndRead(Row.Type.TEXT, rows, false);
     assertThat(groups).hasSizeGreaterThan(1);
     assertHolds(groups, rows);
+  }
+
+  @Test
+  void pagesWhoseTextsComeWholeAndInOrderAreCopiedAndTheRestIsSpelt() throws IOException {
+    Path file = directory.resolve("results.parquet");
+    List<List<Object>> rows = new ArrayList<>();
+    int copied = 0;
+    try (OutputStream out = Files.newOutputStream(file)) {
+      var types = List.of(Row.Type.TEXT, Row.Type.DOUBLE);
+      ColumnFormat.Encoder encoder = new ParquetResults().begin(out, types, List.of(), false);
+      for (int turn = 0; turn < 900; turn++) {
+        FakePage page = new FakePage(1 + random.nextInt(300), random);
+        boolean whole = turn == 0 || random.nextInt(3) > 0;
+        int from = whole || random.nextBoolean() ? 0 : random.nextInt(page.texts.size());
+        for (int index = from; index < page.texts.size(); index++) {
+          if (!whole && random.nextInt(50) == 0) {
+            ByteSink text = new ByteSink(0);
+            rows.add(List.of(any(Row.Type.TEXT, turn)));
+            encoder.add(new long[] {numberOf(rows.getLast().getFirst(), text), 0}, text.array(), 2);
+          } else {
+            rows.add(List.of(Binary.fromConstantByteArray(page.texts.get(index))));
+            encoder.add(
+                new long[] {index, random.nextLong()}, new byte[0], new TextPage[] {page}, 2);
+          }
+        }
+        copied += whole && page.spelt == 0 ? 1 : 0;
+      }
+      encoder.finish();
+    }
+    List<RowGroup> groups = read(file, Row.Type.TEXT, false);
+    assertThat(groups).hasSizeGreaterThan(1);
+    assertHolds(groups, rows);
+    assertThat(copied).isGreaterThan(500);
+  }
+
+  @Test
+  void noPageIsCopiedAmongPlainOnes() throws IOException {
+    Path file = directory.resolve("results.parquet");
+    List<List<Object>> rows = new ArrayList<>();
+    FakePage page = new FakePage(100, random);
+    try (OutputStream out = Files.newOutputStream(file)) {
+      var encoder = new ParquetResults().begin(out, List.of(Row.Type.TEXT), List.of(), false);
+      for (int row = 0; row < 50_000; row++) {
+        ByteSink text = new ByteSink(0);
+        rows.add(List.of(any(Row.Type.TEXT, 0)));
+        encoder.add(new long[] {numberOf(rows.getLast().getFirst(), text)}, text.array(), 1);
+      }
+      for (int index = 0; index < page.texts.size(); index++) {
+        rows.add(List.of(Binary.fromConstantByteArray(page.texts.get(index))));
+        encoder.add(new long[] {index}, new byte[0], new TextPage[] {page}, 1);
+      }
+      encoder.finish();
+    }
+    assertHolds(read(file, Row.Type.TEXT, false), rows);
+    assertThat(page.spelt).isEqualTo(100);
+  }
+
+  @Test
+  void packedIntegersAreReadBack() {
+    for (int count = 0; count < 600; count++) {
+      int shift = count % Integer.SIZE;
+      int[] values = random.ints(count).map(value -> value >> shift).toArray();
+      ByteSink packed = new ByteSink(0);
+      new DeltaPacking()
+          .write(IntStream.of(values).asLongStream().toArray(), count, Integer.SIZE, packed);
+      ByteBuffer in = ByteBuffer.wrap(Arrays.copyOf(packed.array(), packed.length() + Long.BYTES));
+      assertThat(DeltaPacking.readInts(in)).isEqualTo(values);
+      assertThat(in.position()).isEqualTo(packed.length());
+    }
   }
 
   @Test
@@ -203,5 +277,51 @@ class ParquetResultsTest {
       case DOUBLE -> group.getDouble(0, 0);
       case TEXT -> group.getBinary(0, 0);
     };
+  }
+
+  /** Of noise, compressed or not. */
+  private static final class FakePage implements TextPage {
+    final List<byte[]> texts = new ArrayList<>();
+    int spelt;
+    private final Encoded encoded;
+
+    FakePage(int count, Random random) {
+      ByteSink rests = new ByteSink(0);
+      for (int i = 0; i < count; i++) {
+        texts.add(new String(random.ints(300, '!', '~').toArray(), 0, 300).getBytes(UTF_8));
+        rests.write(texts.getLast());
+      }
+      ByteSink plain = new ByteSink(0);
+      long[] lengths = texts.stream().mapToLong(text -> text.length).toArray();
+      new DeltaPacking().writeTexts(new long[count], lengths, count, rests, plain);
+      byte[] packed = Zstd.compress(plain.toArray());
+      byte[] stored =
+          random.nextBoolean() && packed.length < plain.length() ? packed : plain.toArray();
+      encoded =
+          new Encoded(
+              count,
+              stored,
+              0,
+              stored.length,
+              plain.length(),
+              Collections.min(texts, Arrays::compareUnsigned),
+              Collections.max(texts, Arrays::compareUnsigned));
+    }
+
+    @Override
+    public Encoded encoded() {
+      return encoded;
+    }
+
+    @Override
+    public void spell(int index, Reader reader) {
+      spelt++;
+      reader.read(texts.get(index), 0, texts.get(index).length);
+    }
+
+    @Override
+    public long hashOf(int index) {
+      return Arrays.hashCode(texts.get(index));
+    }
   }
 }

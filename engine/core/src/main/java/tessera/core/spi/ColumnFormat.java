@@ -3,7 +3,9 @@ package tessera.core.spi;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
+import tessera.protocol.rows.TextPage;
 
 /** Writes results as typed columns, as Parquet does. Methods block. */
 public interface ColumnFormat {
@@ -18,11 +20,23 @@ public interface ColumnFormat {
 
   /** One file being written. */
   interface Encoder {
+    /** Fields beyond the end of the pages have none. */
+    TextPage[] NO_PAGES = {};
+
     /**
      * Adds a row. A field's number is its value, the bits of a double, or for text a {@link #range}
      * of the array.
      */
-    void add(long[] numbers, byte[] text, int fields) throws IOException;
+    default void add(long[] numbers, byte[] text, int fields) throws IOException {
+      add(numbers, text, NO_PAGES, fields);
+    }
+
+    /**
+     * The same, but a field that has a page is that page's text at the index that is its number.
+     * The pages can be copied, and none is for a list.
+     */
+    void add(long[] numbers, byte[] text, @Nullable TextPage[] pages, int fields)
+        throws IOException;
 
     static long range(int start, int end) {
       return (long) start << Integer.SIZE | end;

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.zip.CRC32;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
@@ -17,9 +18,15 @@ import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
+import tessera.core.spi.ColumnFormat;
 import tessera.internal.ByteSink;
+import tessera.protocol.rows.TextPage;
 
-/** Holds one column of a row group, as pages that are compressed with zstd. For one thread. */
+/**
+ * Holds one column of a row group, as pages that are compressed with zstd. If it is given all texts
+ * of a {@link TextPage} in order, it copies that page. For one thread.
+ */
 final class ColumnChunkWriter {
   /** Its buffers stay in the processor's cache, and under half of the collector's least region. */
   private static final int PAGE_BYTES = 192 << 10;
@@ -37,6 +44,15 @@ final class ColumnChunkWriter {
 
   private int pageEntries;
   private int pageBytes;
+
+  /**
+   * The page whose first few texts are the latest values. They are neither spelt nor counted yet.
+   */
+  private @Nullable TextPage begun;
+
+  private int begunTexts;
+  private final TextPage.Reader spelling;
+
   private long entries;
   private long emptyLists;
   private long plainBytes;
@@ -49,6 +65,9 @@ final class ColumnChunkWriter {
     this.type = type;
     this.path = path;
     this.values = values;
+    spelling =
+        (text, offset, length) ->
+            pageBytes += values.add(ColumnFormat.Encoder.range(offset, offset + length), text);
   }
 
   /** Those of its finished pages. */
@@ -58,8 +77,59 @@ final class ColumnChunkWriter {
 
   /** Returns whether that ended a page, as {@link #addList} does. */
   boolean add(long number, byte[] text) throws IOException {
+    boolean endedPage = begun != null && spellBegun();
     pageBytes += values.add(number, text);
+    return endRow(1) || endedPage;
+  }
+
+  /** The same for a text of a page that can be copied. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean add(TextPage page, int index) throws IOException {
+    boolean endedPage = false;
+    if (page != begun || index != begunTexts) {
+      endedPage = spellBegun();
+      if (index > 0 || !values.takesPages()) {
+        return spell(page, index) || endedPage;
+      }
+      begun = page;
+    }
+    TextPage.Encoded encoded = Objects.requireNonNull(page.encoded());
+    if (++begunTexts < encoded.count()) {
+      return endedPage;
+    }
+    copy(encoded);
+    return true;
+  }
+
+  private boolean spellBegun() throws IOException {
+    boolean endedPage = false;
+    for (int index = 0; begun != null && index < begunTexts; index++) {
+      endedPage |= spell(begun, index);
+    }
+    begun = null;
+    begunTexts = 0;
+    return endedPage;
+  }
+
+  private boolean spell(TextPage page, int index) throws IOException {
+    page.spell(index, spelling);
     return endRow(1);
+  }
+
+  private void copy(TextPage.Encoded page) throws IOException {
+    begun = null;
+    begunTexts = 0;
+    values.beforeCopy();
+    if (pageEntries > 0) {
+      endPage();
+    }
+    values.copied(page);
+    int length = page.to() - page.from();
+    byte[] body =
+        length < page.plainBytes()
+            ? Arrays.copyOfRange(page.array(), page.from(), page.to())
+            : compress(page.array(), page.from(), length);
+    addPage(body, page.plainBytes(), page.count());
   }
 
   boolean addList(long[] numbers, int from, int to, byte[] text) throws IOException {
@@ -90,23 +160,26 @@ final class ColumnChunkWriter {
       writeLevels(defined);
     }
     values.writePage(plain);
-    byte[] body = compress();
+    addPage(compress(plain.array(), 0, plain.length()), plain.length(), pageEntries);
+    pageEntries = 0;
+    pageBytes = 0;
+  }
+
+  private void addPage(byte[] body, int plainLength, int count) throws IOException {
     CRC32 checksum = new CRC32();
     checksum.update(body);
     ByteSink header = new ByteSink(0);
     Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE, plain.length(), body.length)
+        new PageHeader(PageType.DATA_PAGE, plainLength, body.length)
             .setCrc((int) checksum.getValue())
             .setData_page_header(
-                new DataPageHeader(pageEntries, values.encoding(), Encoding.RLE, Encoding.RLE)),
+                new DataPageHeader(count, values.encoding(), Encoding.RLE, Encoding.RLE)),
         header);
     pieces.add(header.toArray());
     pieces.add(body);
-    plainBytes += header.length() + plain.length();
+    plainBytes += header.length() + plainLength;
     storedBytes += header.length() + body.length;
-    entries += pageEntries;
-    pageEntries = 0;
-    pageBytes = 0;
+    entries += count;
   }
 
   /** As one bit-packed run, after its length. */
@@ -120,17 +193,18 @@ final class ColumnChunkWriter {
     levels.clear();
   }
 
-  private byte[] compress() {
+  private byte[] compress(byte[] bytes, int offset, int length) {
     packed.clear();
-    packed.reserve((int) Zstd.compressBound(plain.length()));
-    long length =
+    packed.reserve((int) Zstd.compressBound(length));
+    long stored =
         Zstd.compressByteArray(
-            packed.array(), 0, packed.length(), plain.array(), 0, plain.length(), /* level= */ 1);
-    return Arrays.copyOf(packed.array(), (int) length);
+            packed.array(), 0, packed.length(), bytes, offset, length, /* level= */ 1);
+    return Arrays.copyOf(packed.array(), (int) stored);
   }
 
   /** Writes the chunk at an offset of the file, and begins the next. */
   ColumnChunk writeTo(OutputStream file, long offset) throws IOException {
+    spellBegun();
     if (pageEntries > 0) {
       endPage();
     }

@@ -9,11 +9,13 @@ import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.Output;
 import tessera.api.Row;
+import tessera.formats.records.DeltaPacking;
 import tessera.formats.records.OutputLimits;
 import tessera.formats.records.Printable;
 import tessera.formats.records.ShortStrings;
 import tessera.internal.ByteSink;
 import tessera.protocol.encoding.Bytes;
+import tessera.protocol.rows.TextPage;
 
 /** Encodes the values of one column chunk, a page at a time, and finds their bounds. */
 sealed interface ColumnValues {
@@ -32,6 +34,17 @@ sealed interface ColumnValues {
 
   /** Writes the values since the last page. */
   void writePage(ByteSink page);
+
+  /** Whether a {@link TextPage} may be copied among its own. */
+  default boolean takesPages() {
+    return false;
+  }
+
+  /** Settles the encoding as that of such a page. */
+  default void beforeCopy() {}
+
+  /** Widens the bounds. All values before that page have been written. */
+  default void copied(TextPage.Encoded page) {}
 
   /** Returns the bounds of the chunk's pages, and begins another chunk. */
   Statistics takeBounds();
@@ -131,8 +144,6 @@ sealed interface ColumnValues {
    * zstd well under half. In any other order it would hide whole repeats from zstd.
    */
   final class Texts implements ColumnValues {
-    /** Longer bounds would swell the footer. */
-    private static final int MAX_BOUND_BYTES = 2 << 10;
 
     /** Values are coded a batch at a time, in short loops that the compiler soon settles. */
     private static final int BATCH_BYTES = 16 << 10;
@@ -250,13 +261,7 @@ sealed interface ColumnValues {
       byte[] text = batch.array();
       int start = starts[value];
       int end = starts[value + 1];
-      if (isFirst
-          || Integer.signum(
-                  Arrays.compareUnsigned(text, start, end, bound.array(), 0, bound.length()))
-              == side) {
-        bound.clear();
-        ShortStrings.append(text, start, end - start, bound);
-      }
+      widen(bound, text, start, end, isFirst, side);
       return ShortStrings.shared(
           text, start, bound.array(), 0, Math.min(end - start, bound.length()));
     }
@@ -279,13 +284,45 @@ sealed interface ColumnValues {
       if (encoding() == Encoding.PLAIN) {
         spellOut(page);
       } else {
-        packing.write(prefixLengths, count, Integer.SIZE, page);
-        packing.write(suffixLengths, count, Integer.SIZE, page);
-        page.write(suffixes.array(), 0, suffixes.length());
+        packing.writeTexts(prefixLengths, suffixLengths, count, suffixes, page);
       }
       suffixes.clear();
       count = 0;
       keep(0);
+    }
+
+    @Override
+    public boolean takesPages() {
+      return !settled || ascents > 0;
+    }
+
+    @Override
+    public void beforeCopy() {
+      settled = true;
+      ascents = 1;
+    }
+
+    @Override
+    public void copied(TextPage.Encoded page) {
+      widen(least, page.least(), sharedWithLeast < 0, -1);
+      widen(greatest, page.greatest(), sharedWithGreatest < 0, 1);
+      sharedWithLeast = 0;
+      sharedWithGreatest = 0;
+    }
+
+    private static void widen(ByteSink bound, byte[] text, boolean isFirst, int side) {
+      widen(bound, text, 0, text.length, isFirst, side);
+    }
+
+    private static void widen(
+        ByteSink bound, byte[] text, int start, int end, boolean isFirst, int side) {
+      if (isFirst
+          || Integer.signum(
+                  Arrays.compareUnsigned(text, start, end, bound.array(), 0, bound.length()))
+              == side) {
+        bound.clear();
+        ShortStrings.append(text, start, end - start, bound);
+      }
     }
 
     private void spellOut(ByteSink page) {
@@ -303,7 +340,8 @@ sealed interface ColumnValues {
     @Override
     public Statistics takeBounds() {
       boolean known =
-          sharedWithLeast >= 0 && Math.max(least.length(), greatest.length()) <= MAX_BOUND_BYTES;
+          sharedWithLeast >= 0
+              && Math.max(least.length(), greatest.length()) <= TextPage.MAX_BOUND_BYTES;
       sharedWithLeast = -1;
       sharedWithGreatest = -1;
       Statistics bounds = new Statistics();

@@ -21,10 +21,12 @@ import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Type;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 import tessera.internal.ByteSink;
 import tessera.protocol.TableInfo;
+import tessera.protocol.rows.TextPage;
 
 /**
  * Results as Parquet, in the declared columns or else in {@code id}, {@code value}, {@code value2}
@@ -121,10 +123,15 @@ public final class ParquetResults implements ColumnFormat {
     }
 
     @Override
-    public void add(long[] numbers, byte[] text, int fields) throws IOException {
+    public void add(long[] numbers, byte[] text, @Nullable TextPage[] pages, int fields)
+        throws IOException {
       boolean endedPage = false;
       for (int column = 0; column < scalars; column++) {
-        endedPage |= writers[column].add(numbers[column], text);
+        TextPage page = column < pages.length ? pages[column] : null;
+        endedPage |=
+            page == null
+                ? writers[column].add(numbers[column], text)
+                : writers[column].add(page, (int) numbers[column]);
       }
       if (scalars < writers.length) {
         endedPage |= writers[scalars].addList(numbers, scalars, fields, text);

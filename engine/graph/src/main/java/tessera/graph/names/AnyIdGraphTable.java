@@ -102,7 +102,11 @@ public final class AnyIdGraphTable implements KernelInput {
     StageRunner runner = edges.runner();
     runner.define(
         MergeBuckets.KIND,
-        (command, _) -> new MergeBuckets(Wire.decode(MergeBuckets.Command.class, command), store));
+        (command, _) ->
+            new MergeBuckets(
+                Wire.decode(MergeBuckets.Command.class, command),
+                store,
+                NameBlock.bytesFor(input)));
     runner.outlastsLoad(MergeBuckets.KIND);
     NameScan.define(
         runner,

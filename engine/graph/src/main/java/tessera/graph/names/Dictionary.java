@@ -77,8 +77,8 @@ final class Dictionary {
     this.thread = thread;
   }
 
-  /** The keys of distinct ids that ascend as unsigned numbers. */
-  List<ByteString> keysOf(long[] ids) {
+  /** The names of distinct ids that ascend as unsigned numbers. */
+  List<ByteString> namesOf(long[] ids) {
     List<Asked> asked = new ArrayList<>();
     for (int from = 0, to; from < ids.length; from = to) {
       int bucket = layout.bucketOf(ids[from]);
@@ -88,22 +88,22 @@ final class Dictionary {
       }
       long[] numbers =
           Arrays.stream(ids, from, to).map(id -> id - layout.offsetOf(bucket)).toArray();
-      asked.add(new Asked(bucket, to, ask(bucket, new Question.KeysOf(numbers))));
+      asked.add(new Asked(bucket, to, ask(bucket, new Question.NamesOf(numbers))));
     }
-    List<ByteString> keys = new ArrayList<>();
+    List<ByteString> names = new ArrayList<>();
     for (Asked each : asked) {
       for (ByteBuffer answer = ByteBuffer.wrap(thread.await(each.answer));
-          keys.size() < each.end; ) {
+          names.size() < each.end; ) {
         if (!answer.hasRemaining()) {
-          throw new NoSuchId(ids[keys.size()]);
+          throw new NoSuchId(ids[names.size()]);
         }
         int length = (int) Varints.read(answer);
-        ByteString key = new ByteString();
-        answer.get(key.resize(length), 0, length);
-        keys.add(key);
+        ByteString name = new ByteString();
+        answer.get(name.resize(length), 0, length);
+        names.add(name);
       }
     }
-    return keys;
+    return names;
   }
 
   /** The id of each key, or {@link DictionaryServer#ABSENT}. */

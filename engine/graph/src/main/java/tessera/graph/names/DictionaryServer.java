@@ -1,6 +1,7 @@
 package tessera.graph.names;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -31,8 +32,8 @@ final class DictionaryServer {
      */
     record Blocks(long number, int bytes, int skipped) implements Question {}
 
-    /** For the keys of ascending numbers, each after its length, up to the first that has none. */
-    record KeysOf(long[] numbers) implements Question {}
+    /** For the names of ascending numbers, each after its length, up to the first that has none. */
+    record NamesOf(long[] numbers) implements Question {}
 
     /** For the numbers of ascending keys, with {@link #ABSENT} for those that have none. */
     record NumbersOf(List<byte[]> keys) implements Question {}
@@ -75,7 +76,7 @@ final class DictionaryServer {
       Cursor cursor = new Cursor(bucket, packer);
       return switch (request.question) {
         case Question.Blocks blocks -> blocksFrom(bucket, blocks);
-        case Question.KeysOf(long[] numbers) -> keysOf(cursor, numbers);
+        case Question.NamesOf(long[] numbers) -> namesOf(cursor, numbers);
         case Question.NumbersOf(List<byte[]> keys) ->
             Wire.encode(long[].class, numbersOf(cursor, keys));
       };
@@ -110,37 +111,45 @@ final class DictionaryServer {
     return answer.array();
   }
 
-  private static byte[] keysOf(Cursor cursor, long[] numbers) {
+  private static byte[] namesOf(Cursor cursor, long[] numbers) {
     Bucket bucket = cursor.bucket;
     ByteSink answer = new ByteSink(0);
     for (long number : numbers) {
       int block = bucket.blockFrom(number);
-      if (block == bucket.blocks.size() || !cursor.in(block).seek(number)) {
+      int index =
+          block == bucket.blocks.size()
+              ? -1
+              : cursor.in(block).indexOf(number - bucket.blocks.get(block).first());
+      if (index < 0) {
         break;
       }
-      answer.writeWithLength(cursor.names.key().array(), 0, cursor.names.key().length());
+      ByteString name = cursor.names.nameAt(index);
+      answer.writeWithLength(name.array(), 0, name.length());
     }
     return answer.toArray();
   }
 
   private static long[] numbersOf(Cursor cursor, List<byte[]> keys) {
     Bucket bucket = cursor.bucket;
+    SortKeys sortKeys = new SortKeys();
     long[] numbers = new long[keys.size()];
-    for (int i = 0; i < numbers.length; i++) {
-      boolean found =
-          !bucket.blocks.isEmpty()
-              && cursor.in(bucket.index.blockOf(keys.get(i))).seek(ByteString.of(keys.get(i)));
-      numbers[i] = found ? cursor.names.number() : ABSENT;
+    Arrays.fill(numbers, ABSENT);
+    for (int i = 0; i < numbers.length && !bucket.blocks.isEmpty(); i++) {
+      int block = bucket.index.blockOf(keys.get(i));
+      int index = cursor.in(block).indexOf(ByteString.of(keys.get(i)), sortKeys);
+      if (index >= 0) {
+        numbers[i] = bucket.blocks.get(block).first() + cursor.names.offsetAt(index);
+      }
     }
     return numbers;
   }
 
   /** Reads a block only if it is not the last one again. */
   private static final class Cursor {
-    final NameBlock names = new NameBlock();
+    final NameCursor names = new NameCursor();
     final Bucket bucket;
     private final Packer packer;
-    private byte[] buffer = {};
+
     private int open = -1;
 
     Cursor(Bucket bucket, Packer packer) {
@@ -148,11 +157,10 @@ final class DictionaryServer {
       this.bucket = bucket;
     }
 
-    NameBlock in(int block) {
-      if (block != open) {
-        buffer = packer.read(bucket.blocks.get(block), buffer);
-        names.open(buffer, 0, (int) bucket.blocks.get(block).tag());
-        open = block;
+    NameCursor in(int index) {
+      if (index != open) {
+        names.open(bucket.blocks.get(index), packer);
+        open = index;
       }
       return names;
     }

@@ -254,16 +254,13 @@ final class Groups {
     }
 
     Found find() {
-      NameBlock names = new NameBlock();
-      SortKeys sortKeys = new SortKeys();
-      byte[] buffer = {};
+      NameCursor names = new NameCursor();
       try (Packer packer = new Packer()) {
         for (Block block : task.read(0, MergeBuckets.KEYS)) {
           task.thread().checkAborted();
-          buffer = packer.read(block, buffer);
-          names.open(buffer, 0, (int) block.tag());
-          while (names.next()) {
-            add(firstId + names.number(), sortKeys.toName(names.key()));
+          names.open(block, packer);
+          for (int index = 0; index < names.count(); index++) {
+            add(firstId + block.first() + names.offsetAt(index), names.nameAt(index));
             if (chunk.bytes() + (long) BYTES_PER_STRETCH * (stretches.size() / 2) >= chunkBytes) {
               endChunk();
             }

@@ -62,9 +62,11 @@ final class MergeBuckets implements Work {
 
   private final Command command;
   private final FileStore store;
+  private final int blockBytes;
   private final Map<Result, List<KeyIndex>> indexes = new ConcurrentHashMap<>();
 
-  MergeBuckets(Command command, FileStore store) {
+  MergeBuckets(Command command, FileStore store, int blockBytes) {
+    this.blockBytes = blockBytes;
     this.command = command;
     this.store = store;
   }
@@ -138,7 +140,10 @@ final class MergeBuckets implements Work {
               byRun.keySet().stream().mapToLong(Long::longValue).toArray(), task.output(), NUMBERS);
       var keys =
           new NameBlock.Writer(
-              packer, new Packer.Section(task.output(), KEYS, argument.oneMachine));
+              packer,
+              new Packer.Section(task.output(), KEYS, argument.oneMachine),
+              command.numbered,
+              blockBytes);
       return Wire.encode(
           Long.class, merge(new KeyMerge(runs, argument.range), lists, saved, keys, task));
     }

@@ -1,150 +1,271 @@
 package tessera.graph.names;
 
 import java.nio.ByteBuffer;
-import java.util.function.BooleanSupplier;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadRecordException;
+import tessera.api.Output;
+import tessera.formats.records.DeltaPacking;
+import tessera.formats.records.OutputLimits;
+import tessera.formats.records.ShortStrings;
+import tessera.graph.GraphInput;
 import tessera.internal.ByteSink;
 import tessera.internal.Varints;
 import tessera.protocol.encoding.Bytes;
+import tessera.protocol.rows.TextPage;
 
 /**
- * A cursor in one block of the dictionary. For one thread.
+ * One block of the dictionary: names in the order of their keys, as a page that Parquet output
+ * copies. See journal/decisions/names-as-pages.md.
  *
- * <p>A block is {@linkplain FrontCoder front-coded} keys, each after its number as a varint
- * difference. As in LevelDB, every sixteenth is a <em>restart</em>, with a whole key and number,
- * and the block ends with their offsets and their count. So any key can be reached in a fraction of
- * a microsecond.
+ * <pre>
+ * how many names there are
+ * the differences between their numbers, unless all are 1
+ * whether the page may be copied, and then its least and greatest name
+ * the page, in DELTA_BYTE_ARRAY, perhaps compressed by a {@link Packer}
+ * </pre>
  */
 final class NameBlock {
-  private static final int RESTART_KEYS = 16;
+  /** A lookup reads a whole block, and each takes about a hundred bytes of its holder's heap. */
+  private static final int USUAL_BYTES = 16 << 10;
 
-  private final ByteString key = new ByteString();
-  private ByteBuffer entries = ByteBuffer.allocate(0);
-  private int start;
-  private int restarts;
+  /**
+   * These compress a tenth better, but a lookup costs nine times as much. Up to 128 KiB, zstd
+   * searches less.
+   */
+  private static final int COPIED_BYTES = 144 << 10;
 
-  /** How many keys have been read, counted from the block's start. */
-  private int read;
+  final int count;
+  final TextPage.@Nullable Encoded encoded;
 
-  private long number;
+  private final byte[] stored;
+  private final int from;
+  private final int to;
+  private final int plainBytes;
 
-  void open(byte[] bytes, int from, int to) {
-    start = from;
-    restarts = Bytes.getInt(bytes, to - Integer.BYTES);
-    entries = ByteBuffer.wrap(bytes).limit(to - Integer.BYTES * (restarts + 1)).position(from);
-    read = 0;
-  }
+  /** Each name's number less the first's. Empty if they are consecutive. */
+  private final long[] offsets;
 
-  /** Moves to the next key, unless there is none. */
-  boolean next() {
-    if (!entries.hasRemaining()) {
-      return false;
+  /**
+   * Reads the block that is the rest of a buffer, and keeps its array.
+   *
+   * @param span its last number less its first
+   */
+  NameBlock(ByteBuffer block, long span, int plainBytes) {
+    this.plainBytes = plainBytes;
+    stored = block.array();
+    count = (int) Varints.read(block);
+    offsets = new long[span == count - 1 ? 0 : count];
+    for (int i = 1; i < offsets.length; i++) {
+      offsets[i] = offsets[i - 1] + Varints.read(block);
     }
-    number = (read++ % RESTART_KEYS == 0 ? 0 : number) + Varints.read(entries);
-    entries.position(key.readNext(entries.array(), entries.position()));
-    return true;
+    boolean copyable = block.get() != 0;
+    byte[] least = copyable ? readBound(block) : stored;
+    byte[] greatest = copyable ? readBound(block) : stored;
+    from = block.arrayOffset() + block.position();
+    to = block.arrayOffset() + block.limit();
+    encoded =
+        copyable
+            ? new TextPage.Encoded(count, stored, from, to, plainBytes, least, greatest)
+            : null;
   }
 
-  ByteString key() {
-    return key;
+  /**
+   * How large a job's blocks should be. One that follows no edges has hardly any ids to spell but
+   * its partitions' own, in order. A graph that is kept may serve any job.
+   */
+  static int bytesFor(GraphInput input) {
+    boolean copied =
+        input.edgeOptions().outputFormat() == Output.Format.PARQUET
+            && !input.use().follows()
+            && input.use() != GraphInput.Use.SAVE
+            && input.kept().target().isEmpty();
+    return copied ? COPIED_BYTES : USUAL_BYTES;
   }
 
-  long number() {
-    return number;
+  private static byte[] readBound(ByteBuffer block) {
+    byte[] bound = new byte[(int) Varints.read(block)];
+    block.get(bound);
+    return bound;
   }
 
-  /** Moves to the key of a number, and returns whether there is one. The next costs least. */
-  boolean seek(long wanted) {
-    if (read == 0
-        || Long.compareUnsigned(wanted, number) < 0
-        || Long.compareUnsigned(wanted - number, RESTART_KEYS) > 0) {
-      restartAtLast(() -> Long.compareUnsigned(Varints.read(entries), wanted) <= 0);
+  int unpackedBytes() {
+    return entriesStart()
+        + NameCursor.ENTRY_BYTES * (count + 1)
+        + Long.BYTES * offsets.length
+        + NameCursor.FOOTER_BYTES;
+  }
+
+  /** Returns an array that begins with what a {@link NameCursor} reads: the buffer, if it fits. */
+  byte[] unpack(Packer packer, byte[] buffer) {
+    byte[] into = buffer.length < unpackedBytes() ? new byte[unpackedBytes()] : buffer;
+    if (to - from == plainBytes) {
+      System.arraycopy(stored, from, into, 0, plainBytes);
+    } else {
+      packer.decompress(stored, from, to - from, into);
     }
-    while (Long.compareUnsigned(number, wanted) < 0) {
-      if (!next()) {
-        return false;
-      }
+    ByteBuffer page = ByteBuffer.wrap(into);
+    int[] shared = DeltaPacking.readInts(page);
+    int[] rests = DeltaPacking.readInts(page);
+    int at = entriesStart();
+    for (int i = 0, start = page.position(); i < count; i++, at += NameCursor.ENTRY_BYTES) {
+      Bytes.putLong(into, at, (long) start << Integer.SIZE | shared[i]);
+      start += rests[i];
     }
-    return number == wanted;
+    Bytes.putLong(into, at, (long) plainBytes << Integer.SIZE);
+    at += NameCursor.ENTRY_BYTES;
+    for (long offset : offsets) {
+      Bytes.putLong(into, at, offset);
+      at += Long.BYTES;
+    }
+    Bytes.putLong(into, at, (long) count << Integer.SIZE | entriesStart());
+    return into;
   }
 
-  /** Moves to a key, and returns whether it is here. */
-  boolean seek(ByteString wanted) {
-    restartAtLast(() -> next() && key.compareTo(wanted) <= 0);
-    while (key.compareTo(wanted) < 0) {
-      if (!next()) {
-        return false;
-      }
-    }
-    return key.compareTo(wanted) == 0;
-  }
-
-  /** Reads the last restart at which a test holds, or else the first. */
-  private void restartAtLast(BooleanSupplier holdsHere) {
-    int low = 0;
-    for (int high = restarts - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      moveTo(middle);
-      if (holdsHere.getAsBoolean()) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    moveTo(low);
-    next();
-  }
-
-  private void moveTo(int restart) {
-    entries.position(
-        start + Bytes.getInt(entries.array(), entries.limit() + Integer.BYTES * restart));
-    read = RESTART_KEYS * restart;
+  private int entriesStart() {
+    return plainBytes + ShortStrings.PADDING;
   }
 
   /**
    * Writes ascending keys into a section of a result, as blocks that are found by their numbers.
    */
   static final class Writer {
-    /** A lookup reads a whole block, and each takes about a hundred bytes of its holder's heap. */
-    private static final int BLOCK_BYTES = 16 << 10;
+
+    /** What a name counts for besides its rest. */
+    private static final int LENGTH_BYTES = 2;
 
     final KeyIndex.Builder index = new KeyIndex.Builder();
 
     private final Packer packer;
     private final Packer.Section section;
-    private final FrontCoder pending = new FrontCoder();
-    private final ByteSink offsets = new ByteSink(0);
-    private long first;
-    private long last;
+    private final boolean numbered;
+    private final int blockBytes;
+    private final SortKeys sortKeys = new SortKeys();
+    private final DeltaPacking packing = new DeltaPacking();
+    private final ByteSink head = new ByteSink(0);
+    private final ByteSink page = new ByteSink(0);
 
-    Writer(Packer packer, Packer.Section section) {
+    // The unfinished block.
+    private long[] numbers = {};
+    private long[] sharedLengths = {};
+    private long[] restLengths = {};
+    private final ByteSink rests = new ByteSink(0);
+    private final ByteString least = new ByteString();
+    private final ByteString greatest = new ByteString();
+    private int count;
+
+    private final ByteString lastName = new ByteString();
+
+    /** A key that shares so much with the last is of its site. Their names then end as they do. */
+    private int siteBytes;
+
+    /** How much longer the keys of that site are than their names. */
+    private int growth;
+
+    /** The keys are {@link SortKeys#numbered}, or else those of {@link SortKeys#toKey}. */
+    Writer(Packer packer, Packer.Section section, boolean numbered, int blockBytes) {
+      this.blockBytes = blockBytes;
       this.packer = packer;
       this.section = section;
+      this.numbered = numbered;
     }
 
+    /** Adds a key that shares so many bytes with the one before. */
     void add(long number, ByteString key, int shared) {
-      boolean restart = pending.count() % RESTART_KEYS == 0;
-      if (restart) {
-        if (pending.bytes.length() >= BLOCK_BYTES) {
-          flush();
-        }
-        if (pending.count() == 0) {
-          first = number;
-          index.add(number, key.array(), 0, Cuts.deepest(shared));
-        }
-        offsets.writeInt(Integer.reverseBytes(pending.bytes.length()));
+      if (rests.length() + LENGTH_BYTES * count >= blockBytes) {
+        flush();
       }
-      pending.bytes.writeVarint(restart ? number : number - last);
-      pending.add(key.array(), 0, key.length(), restart ? 0 : shared);
-      last = number;
+      if (count > 0 && shared >= siteBytes) {
+        append(number, shared - growth, key.array(), shared, key.length() - shared);
+      } else {
+        addFirstOfSite(number, key, shared);
+      }
+    }
+
+    /** The names of one site ascend, so only its first and its last can be bounds. */
+    private void addFirstOfSite(long number, ByteString key, int sharedOfKey) {
+      ByteString name = numbered ? sortKeys.withoutNumber(key) : sortKeys.toName(key);
+      siteBytes = numbered ? Integer.MAX_VALUE : sortKeys.siteBytes();
+      growth = key.length() - name.length();
+      int shared = 0;
+      if (count == 0) {
+        index.add(number, key.array(), 0, Cuts.deepest(sharedOfKey));
+        greatest.resize(0);
+      } else {
+        raiseGreatest();
+        int common = Math.min(lastName.length(), name.length());
+        shared = ShortStrings.shared(lastName.array(), 0, name.array(), 0, common);
+      }
+      if (count == 0 || name.compareTo(least) < 0) {
+        least.set(name.array(), 0, name.length());
+      }
+      append(number, shared, name.array(), shared, name.length() - shared);
+    }
+
+    private void raiseGreatest() {
+      if (lastName.compareTo(greatest) > 0) {
+        greatest.set(lastName.array(), 0, lastName.length());
+      }
+    }
+
+    private void append(long number, int shared, byte[] text, int start, int rest) {
+      if (count == numbers.length) {
+        numbers = Arrays.copyOf(numbers, 2 * count + 64);
+        sharedLengths = Arrays.copyOf(sharedLengths, numbers.length);
+        restLengths = Arrays.copyOf(restLengths, numbers.length);
+      }
+      numbers[count] = number;
+      sharedLengths[count] = shared;
+      restLengths[count++] = rest;
+      ShortStrings.append(text, start, rest, rests);
+      ShortStrings.copy(text, start, lastName.resize(shared + rest), shared, rest);
     }
 
     void flush() {
-      if (pending.count() > 0) {
-        offsets.writeInt(Integer.reverseBytes(offsets.length() / Integer.BYTES));
-        pending.bytes.write(offsets.array(), 0, offsets.length());
-        packer.write(pending.bytes, first, last, section);
-        pending.clear();
-        offsets.clear();
+      if (count == 0) {
+        return;
+      }
+      raiseGreatest();
+      writeHead();
+      page.clear();
+      packing.writeTexts(sharedLengths, restLengths, count, rests, page);
+      packer.write(head, page, numbers[0], numbers[count - 1], section);
+      rests.clear();
+      count = 0;
+    }
+
+    private void writeHead() {
+      head.clear();
+      head.writeVarint(count);
+      boolean hasGaps = numbers[count - 1] - numbers[0] != count - 1;
+      for (int i = 1; hasGaps && i < count; i++) {
+        head.writeVarint(numbers[i] - numbers[i - 1]);
+      }
+      boolean copyable =
+          Math.max(least.length(), greatest.length()) <= TextPage.MAX_BOUND_BYTES && isUtf8();
+      head.writeBoolean(copyable);
+      if (copyable) {
+        head.writeWithLength(least.array(), 0, least.length());
+        head.writeWithLength(greatest.array(), 0, greatest.length());
+      }
+    }
+
+    private boolean isUtf8() {
+      if (OutputLimits.isPrintableAscii(rests.array(), 0, rests.length())) {
+        return true;
+      }
+      ByteString name = new ByteString();
+      try {
+        for (int i = 0, start = 0; i < count; i++) {
+          int shared = (int) sharedLengths[i];
+          int rest = (int) restLengths[i];
+          ShortStrings.copy(rests.array(), start, name.resize(shared + rest), shared, rest);
+          OutputLimits.require(Output.Format.PARQUET, name.array(), 0, name.length());
+          start += rest;
+        }
+        return true;
+      } catch (BadRecordException _) {
+        return false;
       }
     }
   }

@@ -19,12 +19,29 @@ final class Packer implements AutoCloseable {
   private byte[] stored = {};
 
   /** Where blocks go, and whether all who read them are on this machine. */
-  record Section(Result.Writer output, int number, boolean oneMachine) {}
+  record Section(Result.Writer output, int number, boolean oneMachine) {
+    boolean compresses() {
+      return !oneMachine || !output.staysOnHeap();
+    }
+  }
+
+  /**
+   * Appends the block to a head, which stays plain and is not counted in the tag, and writes both.
+   */
+  void write(ByteSink head, ByteSink plain, long first, long last, Section section) {
+    int length = plain.length();
+    int packed =
+        section.compresses()
+            ? codec().compress(plain.array(), length, buffer(codec().bound(length)), 0)
+            : length;
+    head.write(packed < length ? stored : plain.array(), 0, Math.min(packed, length));
+    section.output.add(section.number, first, last, length, head.array(), 0, head.length());
+  }
 
   void write(ByteSink plain, long first, long last, Section section) {
     int length = plain.length();
     int packed = length;
-    if (!section.oneMachine || !section.output.staysOnHeap()) {
+    if (section.compresses()) {
       packed = codec().compress(plain.array(), length, buffer(codec().bound(length)), 0);
     }
     byte[] bytes = packed < length ? stored : plain.array();

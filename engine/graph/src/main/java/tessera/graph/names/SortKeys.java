@@ -121,6 +121,11 @@ final class SortKeys {
     return name;
   }
 
+  /** After {@link #toName}: how much of that key stood for the name's scheme and host. */
+  int siteBytes() {
+    return lastKeySite.length();
+  }
+
   private static int schemeOf(byte[] name, int start, int end) {
     long word = Bytes.getLong(name, start) & ByteString.lowBytes(Math.min(end - start, Long.BYTES));
     return isZero((word ^ HTTP) << Byte.SIZE) + 2 * isZero(word ^ HTTPS);

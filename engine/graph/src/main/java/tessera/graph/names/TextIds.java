@@ -30,6 +30,7 @@ import tessera.graph.saved.Import;
 import tessera.graph.saved.UnwritableIds;
 import tessera.internal.Wtf8;
 import tessera.protocol.rows.KeyList;
+import tessera.protocol.rows.TypedLines;
 
 /** A graph's names, as one run of a kernel uses them. */
 public final class TextIds implements VertexIds, Import.Names {
@@ -55,6 +56,10 @@ public final class TextIds implements VertexIds, Import.Names {
   public Output.Lines write(Output.Lines lines, long vertex) {
     if (lines instanceof VertexLines columns) {
       return columns.addVertex(vertex, this);
+    } else if (lines instanceof TypedLines typed) {
+      run.checkRunning();
+      speller.write(vertex, typed);
+      return typed;
     }
     ByteString name = find(vertex);
     return lines.add(name.array(), 0, name.length());
@@ -162,10 +167,8 @@ public final class TextIds implements VertexIds, Import.Names {
     SavedNames.Writer writer = new SavedNames.Writer(file, out);
     for (PrimitiveIterator.OfLong unwritten = ids.iterator(); unwritten.hasNext(); ) {
       long vertex = unwritten.nextLong();
-      ByteString key = speller.keyOf(vertex);
-      writer.add(vertex, key);
-      ByteString name =
-          dictionary.layout.numbered() ? sortKeys.withoutNumber(key) : sortKeys.toName(key);
+      ByteString name = speller.nameOf(vertex);
+      writer.add(vertex, speller.keyOf(vertex, name));
       unwritable.add(name.array(), name.length());
     }
     return new SavedNames(dictionary.layout.numbered(), writer.finish(), dictionary.layout.form())

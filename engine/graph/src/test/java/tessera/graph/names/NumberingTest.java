@@ -1,6 +1,7 @@
 package tessera.graph.names;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +40,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.api.Hosts;
+import tessera.api.Row;
 import tessera.core.input.LocalFiles;
 import tessera.core.step.Aborted;
 import tessera.core.step.InputTable.Loaded;
@@ -54,6 +57,8 @@ import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
 import tessera.graph.saved.SavedGraphs;
 import tessera.graph.view.FakeSteps;
+import tessera.protocol.rows.TextPage;
+import tessera.protocol.rows.TypedLines;
 
 /** Whole loads of text ids from files. After each, every row, name and id is checked. */
 @Tag("slow")
@@ -454,6 +459,7 @@ class NumberingTest {
           workers.get(worker).layout = Optional.of(speller.dictionary.layout);
           if (worker == workers.size() - 1) {
             checkLookups(names, speller);
+            checkPages(names, speller.dictionary);
           }
         });
     Comparator<Edge> order = Comparator.comparing(Edge::source).thenComparing(Edge::target);
@@ -474,9 +480,53 @@ class NumberingTest {
     assertThat(speller.dictionary.idsOf(keys)).isEqualTo(ids);
     assertThat(Arrays.stream(speller.dictionary.idsOf(absent)).distinct())
         .containsExactly(DictionaryServer.ABSENT);
-    assertThat(speller.dictionary.keysOf(ids).stream().map(Names::text).toList())
-        .isEqualTo(names.stream().map(Names::keyOf).toList());
+    assertThat(speller.dictionary.namesOf(ids).stream().map(Names::text).toList()).isEqualTo(names);
     assertThatThrownBy(() -> speller.nameOf(names.size())).isInstanceOf(Dictionary.NoSuchId.class);
+  }
+
+  /** A page that may be copied has its true bounds, and only UTF-8. */
+  private void checkPages(List<String> names, Dictionary dictionary) {
+    Map<TextPage, List<String>> pages = new LinkedHashMap<>();
+    List<String> spelt = new ArrayList<>();
+    TypedLines lines =
+        new TypedLines() {
+          @Override
+          public void addText(TextPage page, int index) {
+            super.addText(page, index);
+            pages.computeIfAbsent(page, _ -> new ArrayList<>()).add(spelt.getLast());
+          }
+
+          @Override
+          public void addText(byte[] text, int offset, int length) {
+            spelt.add(new String(text, offset, length, ISO_8859_1));
+          }
+
+          @Override
+          public void addNumber(Row.Type type, long bits) {}
+
+          @Override
+          public void endLine() {}
+        };
+    Speller fresh = new Speller(dictionary, new Speller.Copies(files, 0));
+    LongStream.range(0, names.size()).forEach(id -> fresh.write(id, lines));
+    assertThat(spelt).isEqualTo(names);
+    pages.forEach(
+        (page, texts) -> {
+          TextPage.Encoded encoded = page.encoded();
+          String least = Collections.min(texts);
+          String greatest = Collections.max(texts);
+          assertThat(encoded != null)
+              .isEqualTo(
+                  Math.max(least.length(), greatest.length()) <= TextPage.MAX_BOUND_BYTES
+                      && texts.stream()
+                          .map(text -> new String(text.getBytes(ISO_8859_1), UTF_8))
+                          .noneMatch(text -> text.contains("\ufffd")));
+          if (encoded != null) {
+            assertThat(encoded.count()).isEqualTo(texts.size());
+            assertThat(encoded.least()).asString(ISO_8859_1).isEqualTo(least);
+            assertThat(encoded.greatest()).asString(ISO_8859_1).isEqualTo(greatest);
+          }
+        });
   }
 
   /** Runs a step in which each worker reads the dictionary, as a kernel would. */

@@ -19,6 +19,11 @@ public abstract class TypedLines implements Output.Lines {
   /** The range has been checked. */
   public abstract void addText(byte[] utf8, int offset, int length);
 
+  /** One of a page's texts. Only a file that can copy pages need not have it spelt. */
+  public void addText(TextPage page, int index) {
+    page.spell(index, this::addText);
+  }
+
   /**
    * Text that came as a string, and so may be prose or several values, where ids come as bytes. A
    * file of text leaves the separators of its line alone.

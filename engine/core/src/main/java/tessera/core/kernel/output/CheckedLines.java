@@ -5,6 +5,7 @@ import tessera.api.Column;
 import tessera.api.Output;
 import tessera.api.Row;
 import tessera.core.kernel.view.KernelRun;
+import tessera.protocol.rows.TextPage;
 import tessera.protocol.rows.TypedLines;
 
 /** Fails the job if a line does not have the columns that its output declared. */
@@ -41,6 +42,11 @@ final class CheckedLines extends TypedLines {
   @Override
   public void addText(byte[] utf8, int offset, int length) {
     next(Row.Type.TEXT).addText(utf8, offset, length);
+  }
+
+  @Override
+  public void addText(TextPage page, int index) {
+    next(Row.Type.TEXT).addText(page, index);
   }
 
   @Override

@@ -12,6 +12,7 @@ import tessera.core.kernel.output.WrittenParts.Fingerprint;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.spi.LocalDisk;
 import tessera.protocol.encoding.Bytes;
+import tessera.protocol.rows.TextPage;
 import tessera.protocol.rows.TypedLines;
 
 /**
@@ -89,18 +90,35 @@ public final class ComparedPart extends TypedLines implements Closeable {
 
   @Override
   public void addText(byte[] text, int offset, int length) {
-    add(TEXT, text, offset, length);
+    add(TEXT, hash(text, offset, length), text, offset, length);
+  }
+
+  @Override
+  public void addText(TextPage page, int index) {
+    if (!(file instanceof PartRows)) {
+      super.addText(page, index);
+    } else if (held != null) {
+      page.spell(
+          index, (text, offset, length) -> add(TEXT, page.hashOf(index), text, offset, length));
+    } else {
+      try {
+        var _ = begin(TEXT, page.hashOf(index), 0);
+        file.addText(page, index);
+      } catch (RuntimeException e) {
+        throw refused(e);
+      }
+    }
   }
 
   @Override
   public void addString(byte[] text, int offset, int length) {
-    add(STRING, text, offset, length);
+    add(STRING, hash(text, offset, length), text, offset, length);
   }
 
-  private void add(int kind, byte[] text, int offset, int length) {
+  private void add(int kind, long hash, byte[] text, int offset, int length) {
     try {
       file.checkField(text, offset, length);
-      ByteBuffer room = begin(kind, hash(text, offset, length), Integer.BYTES + length);
+      ByteBuffer room = begin(kind, hash, Integer.BYTES + length);
       if (room == null) {
         writeText(kind, text, offset, length);
       } else {

@@ -11,6 +11,7 @@ import tessera.api.Row;
 import tessera.core.spi.ColumnFormat;
 import tessera.core.spi.FileStore;
 import tessera.internal.ByteSink;
+import tessera.protocol.rows.TextPage;
 
 /** A part in typed columns. Its first line decides what they are, apart from a declared list. */
 final class PartRows extends PartFile {
@@ -22,6 +23,7 @@ final class PartRows extends PartFile {
 
   private final List<Row.Type> columns = new ArrayList<>();
   private long[] numbers = {};
+  private @Nullable TextPage[] pages = {};
   private final ByteSink texts = new ByteSink(0);
   private int fields;
   private long rows;
@@ -29,7 +31,7 @@ final class PartRows extends PartFile {
   private ColumnFormat.@Nullable Encoder encoder;
 
   /** Made once, so that a row allocates nothing. */
-  private final Writing addRow = file -> encoder(file).add(numbers, texts.array(), fields);
+  private final Writing addRow = file -> encoder(file).add(numbers, texts.array(), pages, fields);
 
   PartRows(FileStore files, String location, ColumnFormat format, List<Column> declared) {
     super(files, location);
@@ -41,16 +43,26 @@ final class PartRows extends PartFile {
 
   @Override
   public void addNumber(Row.Type type, long bits) {
-    add(type, bits);
+    add(type, bits, null);
   }
 
   @Override
   public void addText(byte[] text, int offset, int length) {
     texts.write(text, offset, length);
-    add(Row.Type.TEXT, ColumnFormat.Encoder.range(texts.length() - length, texts.length()));
+    add(Row.Type.TEXT, ColumnFormat.Encoder.range(texts.length() - length, texts.length()), null);
   }
 
-  private void add(Row.Type type, long number) {
+  @Override
+  public void addText(TextPage page, int index) {
+    if (fields >= listStart || page.encoded() == null) {
+      super.addText(page, index);
+    } else {
+      add(Row.Type.TEXT, index, page);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void add(Row.Type type, long number, @Nullable TextPage page) {
     if (fields < listStart && rows == 0) {
       columns.add(type);
     } else if (fields < listStart && (fields == columns.size() || columns.get(fields) != type)) {
@@ -58,6 +70,11 @@ final class PartRows extends PartFile {
     }
     if (fields == numbers.length) {
       numbers = Arrays.copyOf(numbers, 2 * fields + 1);
+      pages = Arrays.copyOf(pages, numbers.length);
+    }
+    // A store costs the collector's barrier, and most rows have the page of the row before.
+    if (pages[fields] != page) {
+      pages[fields] = page;
     }
     numbers[fields++] = number;
   }
