@@ -42,6 +42,15 @@ public record Ancestry(Function<String, Optional<byte[]>> entries) {
   }
 
   /**
+   * Whether this copy has every confirmed write of a history that ends at that version. It may lack
+   * the last writes of a term that another has followed, since that one began with all that was
+   * confirmed.
+   */
+  public boolean accountsFor(MetadataVersion version) {
+    return includes(version) || (head().isPresent() && lineage().hasSuccessorOf(version));
+  }
+
+  /**
    * Whether this copy should replace one that lacks that version. One that lacks something itself
    * replaces none, or two could each give way to the other.
    */

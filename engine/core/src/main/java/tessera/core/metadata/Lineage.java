@@ -40,6 +40,13 @@ public record Lineage(List<Ancestor> terms) {
     return new Lineage(terms.subList(first, terms.size()));
   }
 
+  /** Whether a later term went on from the one that made that version. */
+  boolean hasSuccessorOf(MetadataVersion version) {
+    return version.term() < lastTerm()
+        && terms.stream()
+            .anyMatch(it -> it.term == version.term() && it.author == version.author());
+  }
+
   /** Whether the store, now at this revision, has ever been at that version. */
   public boolean includes(MetadataVersion version, long revision) {
     long end = revision;

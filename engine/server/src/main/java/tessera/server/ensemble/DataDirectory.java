@@ -113,9 +113,11 @@ final class DataDirectory {
 
   private void keepUnlessIncludedIn(DataTree received) throws IOException {
     var ancestry = new Ancestry(key -> TreeEntries.read(received, key));
-    if (startedAt.filter(version -> !ancestry.includes(version)).isPresent()) {
+    if (startedAt.filter(version -> !ancestry.accountsFor(version)).isPresent()) {
       // It can no longer vouch for what it has acknowledged.
       disk.renew();
+    }
+    if (startedAt.filter(version -> !ancestry.includes(version)).isPresent()) {
       Files.createDirectories(leaving);
       DurableFiles.sync(path);
     }
@@ -137,6 +139,7 @@ final class DataDirectory {
       for (Path replaced : list(files, HISTORY)) {
         Files.delete(replaced);
       }
+      disk.expectNoLog();
       DurableFiles.sync(files);
       Files.move(received, files.resolve(received.getFileName()), StandardCopyOption.ATOMIC_MOVE);
       DurableFiles.sync(files);
@@ -161,6 +164,7 @@ final class DataDirectory {
 
   /** Deletes the snapshots and logs that later snapshots have made needless. */
   synchronized void purge() throws IOException {
+    disk.noticeLog();
     Set<Path> snapshots = snapshots();
     if (snapshots.size() > SNAPSHOTS_KEPT && !snapshots.equals(lastPurged)) {
       PurgeTxnLog.purge(path.toFile(), path.toFile(), SNAPSHOTS_KEPT);

@@ -28,6 +28,7 @@ final class DiskId {
   private static final Logger LOG = LoggerFactory.getLogger(DiskId.class);
   private static final String INODES = "disk-id-inode";
   private static final String MARK = "disk-start-";
+  private static final String NO_LOG_YET = "no-log-yet";
   private static final long CLOCK_STEP_MILLIS = 1000;
 
   private final Path files;
@@ -56,7 +57,7 @@ final class DiskId {
     Optional<String> saved = DurableFiles.readSealed(file);
     String recorded = DurableFiles.readSealed(inode).orElse("");
     boolean isOwn = saved.isPresent() && isOfAMark(recorded);
-    if (!hasSnapshot() || !logsAreIntact(isOwn ? changeTimeOf(file) : FileTime.fromMillis(0))) {
+    if (!has("snapshot.*") || !logsAreIntact(isOwn ? changeTimeOf(file) : FileTime.fromMillis(0))) {
       renew();
     } else if (Files.notExists(inode) && !copied.getAsBoolean()) {
       // Format 9 gave its disks no id.
@@ -74,9 +75,22 @@ final class DiskId {
     }
   }
 
-  private boolean hasSnapshot() throws IOException {
-    try (DirectoryStream<Path> snapshots = Files.newDirectoryStream(files, "snapshot.*")) {
-      return snapshots.iterator().hasNext();
+  private boolean has(String pattern) throws IOException {
+    try (DirectoryStream<Path> found = Files.newDirectoryStream(files, pattern)) {
+      return found.iterator().hasNext();
+    }
+  }
+
+  /** A leader's snapshot is about to replace the logs, and only the next write begins another. */
+  void expectNoLog() throws IOException {
+    Files.write(files.resolve(NO_LOG_YET), new byte[0]);
+  }
+
+  /** Once there is a log again, its absence is a loss. */
+  void noticeLog() throws IOException {
+    if (Files.exists(files.resolve(NO_LOG_YET)) && has("log.*")) {
+      Files.delete(files.resolve(NO_LOG_YET));
+      DurableFiles.sync(files);
     }
   }
 
@@ -126,7 +140,7 @@ final class DiskId {
         any = true;
       }
     }
-    return any;
+    return any || Files.exists(files.resolve(NO_LOG_YET));
   }
 
   private static FileTime changeTimeOf(Path file) throws IOException {

@@ -345,10 +345,12 @@ final class QuorumMember extends QuorumPeer implements EnsembleMember {
     boolean serving = phase == ZabState.BROADCAST;
     long epoch = getAcceptedEpoch();
     guard.watchProposals(getActiveServer()::getZxid);
+    if (serving) {
+      guard.ancestry = ((ObservedDatabase) getZkDb()).ancestry();
+    }
     LogPosition all = LogPosition.allOf(epoch);
     guard.setState(new MemberState(epoch, leading ? all : settled, all, serving));
     if (serving) {
-      guard.ancestry = ((ObservedDatabase) getZkDb()).ancestry();
       role = leading ? Ensemble.Role.LEADER : Ensemble.Role.FOLLOWER;
       LOG.info("ZooKeeper is {} in epoch {}", leading ? "leading" : "following", epoch);
     }

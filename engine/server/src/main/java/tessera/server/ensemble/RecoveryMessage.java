@@ -41,7 +41,6 @@ final class RecoveryMessage {
    * @param planned how many the member's cluster directory names
    * @param insisting whether it counts no write as done on two disks; see {@link Growth}
    * @param memberState empty if the member cannot read its disk
-   * @param disk its {@link DiskId}
    * @param proofs what it can prove about its records
    * @param held the asker's quorum constraint, if the member holds one
    * @param lacks a version that the member's history is known to lack
@@ -54,7 +53,7 @@ final class RecoveryMessage {
       int planned,
       boolean insisting,
       Optional<MemberState> memberState,
-      long disk,
+      VoteGuard.Disk disk,
       VoteGuard.Proofs proofs,
       Optional<QuorumConstraint> held,
       Optional<MetadataVersion> lacks,

@@ -201,7 +201,7 @@ final class RecoveryRequester {
             guard.hear(id, answer.memberState().orElseThrow());
             guard.hearOfDisk(id, answer.disk(), answer.proofs());
             if (answer.leased() && guard.servesWith(id)) {
-              guard.leases.granted(id, answer.disk(), askedNanos);
+              guard.leases.granted(id, answer.disk().id(), askedNanos);
             }
           }
         }

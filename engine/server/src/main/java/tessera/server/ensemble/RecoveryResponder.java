@@ -60,7 +60,7 @@ final class RecoveryResponder implements Network.Receiver {
           guard.planned,
           guard.insisting || guard.members() > 3,
           guard.memberState().filter(_ -> !guard.diskHung),
-          guard.disk.getAsLong(),
+          new VoteGuard.Disk(guard.disk.getAsLong(), guard.ancestry.version()),
           guard.ownProofs(),
           Optional.ofNullable(constraints.get(asker)),
           guard.ancestry.lacks(),

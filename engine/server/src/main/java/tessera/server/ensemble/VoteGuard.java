@@ -9,6 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.metadata.Ancestry;
@@ -43,11 +44,11 @@ final class VoteGuard {
   private final int self;
   private int members;
   private final Map<Integer, MemberState> heard = new TreeMap<>();
-  private final Map<Integer, Long> disks = new TreeMap<>();
+  private final Map<Integer, Disk> disks = new TreeMap<>();
   private final Map<Integer, Proofs> proofs = new TreeMap<>();
 
-  /** The disks whose writes the first leader that this member served with was seen to have. */
-  private Map<Integer, Long> sources = Map.of();
+  /** The disks whose logs the first leader that this member served with was seen to reach. */
+  private Map<Integer, Disk> sources = Map.of();
 
   private long incarnation = ThreadLocalRandom.current().nextLong();
   private boolean outgrown;
@@ -103,6 +104,9 @@ final class VoteGuard {
    */
   record QuorumConstraint(List<Integer> partners, LogPosition from, long disk, boolean revocable) {}
 
+  /** A member's {@link DiskId}, and the version of the records on it. */
+  record Disk(long id, Optional<MetadataVersion> version) {}
+
   /** A {@link tessera.core.metadata.Provenance}, by the members' ids. */
   record Proofs(Map<Integer, Long> sources, List<Map<Integer, Long>> leases) {}
 
@@ -152,8 +156,8 @@ final class VoteGuard {
     notifyAll();
   }
 
-  synchronized void hearOfDisk(int member, long id, Proofs theirs) {
-    disks.put(member, id);
+  synchronized void hearOfDisk(int member, Disk its, Proofs theirs) {
+    disks.put(member, its);
     proofs.put(member, theirs);
   }
 
@@ -162,10 +166,21 @@ final class VoteGuard {
    * it joined is of no use, since joining may have replaced its history.
    */
   synchronized Map<Integer, Long> servingDisks() {
-    Map<Integer, Long> serving = new TreeMap<>(disks);
+    Map<Integer, Long> serving = idsOf(disks, _ -> true);
     serving.keySet().removeIf(member -> !servesWith(member));
     serving.put(self, disk.getAsLong());
     return serving;
+  }
+
+  private static Map<Integer, Long> idsOf(Map<Integer, Disk> all, Predicate<Disk> counts) {
+    Map<Integer, Long> ids = new TreeMap<>();
+    all.forEach(
+        (member, its) -> {
+          if (counts.test(its)) {
+            ids.put(member, its.id);
+          }
+        });
+    return ids;
   }
 
   synchronized Proofs ownProofs() {
@@ -175,7 +190,9 @@ final class VoteGuard {
       all.put(self, disk.getAsLong());
       covered.add(all);
     }
-    return new Proofs(sources, covered);
+    // Elections raise the epoch of older records too, so a log can reach beyond a better one.
+    return new Proofs(
+        idsOf(sources, source -> source.version.stream().allMatch(ancestry::accountsFor)), covered);
   }
 
   /** Those of the members that have the {@link #servingDisks}. */
@@ -251,9 +268,11 @@ final class VoteGuard {
     boolean accepted =
         await(patience, () -> meetsConstraint() && (caughtUp || (heardEnough() && leaderHasAll())));
     if (accepted && !caughtUp) {
-      Map<Integer, Long> reached = new TreeMap<>(disks);
+      Map<Integer, Disk> reached = new TreeMap<>(disks);
       reached.keySet().retainAll(heard.keySet());
-      constraint().filter(this::isHeld).ifPresent(given -> reached.put(self, given.disk()));
+      constraint()
+          .filter(this::isHeld)
+          .ifPresent(given -> reached.put(self, new Disk(given.disk(), ancestry.version())));
       sources = reached;
     }
     return accepted;

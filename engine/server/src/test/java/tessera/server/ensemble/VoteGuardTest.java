@@ -11,9 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tessera.core.metadata.Ancestry;
 import tessera.protocol.Wire;
 import tessera.server.ensemble.RecoveryMessage.ConstraintAction;
 import tessera.server.ensemble.RecoveryMessage.Request;
+import tessera.server.ensemble.VoteGuard.Disk;
 
 class VoteGuardTest {
   private final VoteGuard guard = new VoteGuard(0, 3);
@@ -206,19 +208,34 @@ class VoteGuardTest {
   void sourcesAreTheDisksThatWereHeardBeforeTheFirstElection() throws Exception {
     guard.setState(atRest(0, 0));
     guard.hear(1, atRest(1, 7));
-    guard.hearOfDisk(1, 11, guard.ownProofs());
+    guard.hearOfDisk(1, new Disk(11, Optional.empty()), guard.ownProofs());
     assertThat(consents(guard, 1)).isFalse();
     assertThat(guard.ownProofs().sources()).isEmpty();
     guard.hear(2, atRest(1, 5));
-    guard.hearOfDisk(2, 12, guard.ownProofs());
+    guard.hearOfDisk(2, new Disk(12, Optional.empty()), guard.ownProofs());
     assertThat(consents(guard, 1)).isTrue();
     guard.setState(following(2));
-    guard.hearOfDisk(2, 22, guard.ownProofs());
+    guard.hearOfDisk(2, new Disk(22, Optional.empty()), guard.ownProofs());
     assertThat(consents(guard, 1)).isTrue();
 
     assertThat(guard.ownProofs().sources()).isEqualTo(Map.of(1, 11L, 2, 12L));
     guard.restart();
     assertThat(guard.ownProofs().sources()).isEmpty();
+  }
+
+  @Test
+  void diskWhoseRecordsTheLeaderLacksIsNoSource() throws Exception {
+    guard.setState(atRest(0, 0));
+    guard.hear(1, atRest(3, 0));
+    guard.hearOfDisk(1, new Disk(11, Optional.of(Histories.version(5))), guard.ownProofs());
+    guard.hear(2, atRest(1, 9));
+    guard.hearOfDisk(2, new Disk(12, Optional.of(Histories.version(9))), guard.ownProofs());
+    assertThat(consents(guard, 1)).isTrue();
+
+    guard.ancestry = Ancestry.of(Histories.endingAt(5));
+    assertThat(guard.ownProofs().sources()).isEqualTo(Map.of(1, 11L));
+    guard.ancestry = Ancestry.of(Histories.withSuccessorFrom(5));
+    assertThat(guard.ownProofs().sources()).isEqualTo(Map.of(1, 11L, 2, 12L));
   }
 
   @Test
@@ -228,7 +245,7 @@ class VoteGuardTest {
     guard.hearOfHold(
         1, Optional.of(new VoteGuard.QuorumConstraint(List.of(1), LogPosition.START, 10, false)));
     guard.hear(1, atRest(1, 7));
-    guard.hearOfDisk(1, 11, guard.ownProofs());
+    guard.hearOfDisk(1, new Disk(11, Optional.empty()), guard.ownProofs());
 
     assertThat(consents(guard, 1)).isTrue();
     assertThat(guard.ownProofs().sources()).isEqualTo(Map.of(0, 10L, 1, 11L));
