@@ -18,6 +18,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
@@ -74,7 +75,7 @@ final class RunStep implements Step {
     this.files = files;
     this.machine = machine;
     this.worker = worker;
-    ahead = new ReadAhead(createTemporary());
+    ahead = new ReadAhead(createTemporary(), this::fetch);
   }
 
   @Override
@@ -83,9 +84,7 @@ final class RunStep implements Step {
     try {
       List<ReadAhead.Span> spans =
           IntStream.range(0, parts.size()).mapToObj(this::spansOf).flatMap(List::stream).toList();
-      if (!spans.isEmpty()) {
-        ahead.fetch(spans, this::fetch, threads);
-      }
+      ahead.begin(spans, width);
       threads.forEach(
           width,
           (thread, _) -> {
@@ -168,9 +167,13 @@ final class RunStep implements Step {
     Command.Source source = parts.get(part).inputs().get(wanted.getFirst().keys().input());
     long held = results.bytesOf(source.stage(), wanted.getFirst().keys().section());
     long room = machine.heapBytes() / TEMPORARY_HEAP_FRACTION / 2;
-    return held == 0 || Arrays.stream(source.holders()).distinct().count() < ReadAhead.MIN_WORKERS
-        ? List.of()
-        : ReadAhead.join(wanted.stream().limit(wanted.size() * room / held));
+    if (held == 0) {
+      return List.of();
+    }
+    long holders = Arrays.stream(source.holders()).distinct().count();
+    return ReadAhead.join(
+        wanted.stream().limit(wanted.size() * room / held),
+        Math.ceilDiv(ReadAhead.ANSWER_BYTES * holders * wanted.size(), held));
   }
 
   private List<Block> fetch(ReadAhead.Span span, LocalFile into, TaskThread thread) {
@@ -459,13 +462,12 @@ final class RunStep implements Step {
         costs.readHere.add(blocks);
         if (!tasks.isEmpty()) {
           int local = blocks.size();
-          Optional<List<Block>> here =
-              selection instanceof Request.Keys keys
-                  ? ahead.find(input, keys, sources)
-                  : Optional.empty();
+          Supplier<List<Block>> alone =
+              () -> transfer().fetch(source.stage(), tasks, selection, temporaryFile());
           blocks.addAll(
-              here.orElseGet(
-                  () -> transfer().fetch(source.stage(), tasks, selection, temporaryFile())));
+              selection instanceof Request.Keys keys
+                  ? ahead.read(input, keys, sources, Running.this, alone)
+                  : alone.get());
           costs.fetched.add(blocks.subList(local, blocks.size()));
         }
         blocks.sort(Comparator.comparingInt(Block::task));

@@ -170,7 +170,7 @@ final class PartitionStages {
 
       @Override
       public Optional<Block> trim(Block block, long first, long last) {
-        return StoredBlock.trim(block, new Extent(first, last), weighted);
+        return StoredBlock.trim(block, new Extent(first, last));
       }
 
       @Override

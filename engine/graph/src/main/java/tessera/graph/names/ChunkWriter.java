@@ -5,10 +5,11 @@ import tessera.core.stage.Stage;
 import tessera.core.stage.Task;
 import tessera.formats.edges.TextEdges;
 import tessera.graph.rows.RowBlocks;
+import tessera.graph.rows.StoredBlock;
 
 /**
  * Turns what one task reads into {@link Runs}, a {@link Chunk} at a time. A run's rows go to the
- * side output, in the section of its uses, as {@link RowBlocks} whose tag is their precedence.
+ * side output, in the section of its uses, as {@link StoredBlock}s.
  *
  * <p>A chunk ends with the very edge that fills it, so another worker cuts the same runs.
  */
@@ -68,11 +69,7 @@ final class ChunkWriter {
   private void endChunk() {
     if (chunk.names() > 0) {
       int section = runs.write(chunk, task.thread());
-      chunk.writeRows(
-          rows -> {
-            int length = coding.encode(rows, false) + RowBlocks.PADDING;
-            rowOutput.add(section, 0, 0, precedence, coding.encoded(), 0, length);
-          });
+      chunk.writeRows(rows -> StoredBlock.write(rows, precedence, coding, rowOutput, section));
       chunk.clear(seed);
     }
   }

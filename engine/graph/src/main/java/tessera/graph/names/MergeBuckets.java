@@ -84,7 +84,7 @@ final class MergeBuckets implements Work {
 
   /**
    * For a task of {@link Numbering#forEachRun}: visits each of its runs' uses, with the ids of the
-   * run's keys by their positions.
+   * run's keys by their positions, in an array that the visitor may keep.
    *
    * @param firstIds those of the buckets
    */
@@ -94,8 +94,8 @@ final class MergeBuckets implements Work {
         task.read(1, NUMBERS, runs.getFirst().key(), runs.getLast().key()).stream()
             .collect(Collectors.groupingBy(Block::first));
     Map<Integer, List<Block>> uses = new HashMap<>();
-    long[] ids = new long[runs.stream().mapToInt(Run::keys).max().orElseThrow()];
     for (Run run : runs) {
+      long[] ids = new long[run.keys];
       int count = NumberLists.read(numbers.getOrDefault(run.key(), List.of()), firstIds, ids);
       if (count != run.keys) {
         throw new IllegalStateException(

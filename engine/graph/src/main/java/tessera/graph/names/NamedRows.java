@@ -14,7 +14,6 @@ import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.input.SplitRead;
-import tessera.core.stage.Block;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
@@ -34,9 +33,9 @@ import tessera.graph.load.GraphFiles;
 import tessera.graph.load.RowSource;
 import tessera.graph.load.RowStage;
 import tessera.graph.rows.RowBatch;
-import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowOutput;
 import tessera.graph.rows.RowWriter;
+import tessera.graph.rows.RunMerger;
 import tessera.graph.rows.StoredBlock;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
@@ -47,11 +46,14 @@ import tessera.protocol.Wire;
  * <pre>
  * read        each task turns some splits into sorted {@link Runs} of names, and rows of their positions
  * number      {@link MergeBuckets} gives every name its id
- * translate   each run's rows are written with those ids. They stay sorted, as the ids ascend
+ * translate   the rows of several runs get those ids, and are merged. A run stays sorted, as the ids ascend
  * renumber    the same for a saved graph's rows, by what has shifted among its names
  * </pre>
  */
 final class NamedRows {
+  /** The ids of the runs that all threads are merging may take this fraction of the heap. */
+  private static final int ID_HEAP_FRACTION = 8;
+
   private final GraphInput input;
   private final GraphFiles files;
   private final SharedFunction shifts;
@@ -130,7 +132,7 @@ final class NamedRows {
     runner.define(
         translate,
         (command, machine) ->
-            translating(Wire.decode(long[].class, command), outputs.apply(machine)));
+            translating(Wire.decode(long[].class, command), outputs.apply(machine), machine));
     shifts.define(runner);
     savedRows(0).define(runner, outputs);
   }
@@ -271,7 +273,8 @@ final class NamedRows {
         Wire.encode(ReadSummary.class, summary.withoutBadRecords()));
   }
 
-  private static Work translating(long[] firstIds, RowOutput output) {
+  private static Work translating(long[] firstIds, RowOutput output, Placement.Machine machine) {
+    long maxIds = machine.heapBytes() / ID_HEAP_FRACTION / output.maxThreads() / Long.BYTES;
     Work work =
         new Work() {
           @Override
@@ -282,25 +285,10 @@ final class NamedRows {
           @Override
           public byte[] run(Task task) {
             RowWriter writer = output.writer(task);
-            RowBlocks coding = new RowBlocks();
-            RowBatch rows = new RowBatch(output.weighted());
+            RunMerger merger = new RunMerger(output, writer, maxIds, task.thread());
             MergeBuckets.forEachRun(
-                task,
-                firstIds,
-                (uses, ids) -> {
-                  for (Block block : uses) {
-                    int length = block.bytes().length();
-                    coding.decode(
-                        block.bytes().read(coding.buffer(length)),
-                        length - RowBlocks.PADDING,
-                        true,
-                        rows);
-                    replace(rows.sources, rows.rows, ids);
-                    replace(rows.targets, rows.edges(), ids);
-                    writer.precedence((int) block.tag());
-                    writer.addSorted(rows, (long) Chunk.ROW_BLOCK_SIZE * uses.size());
-                  }
-                });
+                task, firstIds, (uses, ids) -> merger.add(StoredBlock.of(uses), ids));
+            merger.flush();
             // Ranges then go to the workers in order, as the buckets did, so most names are spelt
             // locally.
             writer.finishScattered();
@@ -308,11 +296,5 @@ final class NamedRows {
           }
         };
     return work.atMost(output.maxThreads());
-  }
-
-  private static void replace(long[] positions, int count, long[] ids) {
-    for (int i = 0; i < count; i++) {
-      positions[i] = ids[(int) positions[i]];
-    }
   }
 }

@@ -46,9 +46,28 @@ public final class RowBatch {
       sources = Arrays.copyOf(sources, rows + rows / 2 + moreRows + moreRows / 4);
       starts = Arrays.copyOf(starts, sources.length + 1);
     }
-    if (targets.length < edges() + moreEdges) {
+    if (moreEdges > 0 && targets.length < edges() + moreEdges) {
       targets = Arrays.copyOf(targets, edges() + edges() / 2 + moreEdges + moreEdges / 4);
       weights = Arrays.copyOf(weights, weighted ? targets.length : 0);
+    }
+  }
+
+  /** Makes room for the edges that its rows claim, and one more. Their values are meaningless. */
+  void reserveEdges() {
+    if (targets.length <= edges()) {
+      targets = new long[edges() + edges() / 4 + 1];
+      weights = new double[weighted ? targets.length : 0];
+    }
+  }
+
+  /** Replaces its rows by the sources and degrees of some of another's, without room for edges. */
+  void outline(RowBatch other, int fromRow, int toRow) {
+    clear();
+    reserve(toRow - fromRow, 0);
+    rows = toRow - fromRow;
+    System.arraycopy(other.sources, fromRow, sources, 0, rows);
+    for (int row = 1, first = other.starts[fromRow]; row <= rows; row++) {
+      starts[row] = other.starts[fromRow + row] - first;
     }
   }
 

@@ -30,10 +30,10 @@ public final class RowBlocks {
   /** Arrays that hold a block have so many more bytes, as numbers are accessed eight at a time. */
   public static final int PADDING = Long.BYTES;
 
-  private static final int HEADER_BYTES = 3 * Integer.BYTES;
-  private static final int WEIGHTS = 1;
+  static final int HEADER_BYTES = 3 * Integer.BYTES;
+  static final int WEIGHTS = 1;
+  static final int REPEATS = 4;
   private static final int GAPS = 2;
-  private static final int REPEATS = 4;
 
   /** Unless one target in so many is a repeat, a loop for each row is not worth its branches. */
   private static final int RAREST_REPEATS = 6;
@@ -78,10 +78,7 @@ public final class RowBlocks {
     int edges = batch.edges();
     long[] values = column(Math.max(rows, edges));
     buffer(maxBytes(batch.size()));
-    subtractSources(batch, values);
-    int at = write(values, rows, encoded, HEADER_BYTES);
-    findDegrees(batch, values);
-    at = write(values, rows, encoded, at);
+    int at = writeRows(batch);
     boolean repeating = !gaps && RAREST_REPEATS * findRepeats(batch, repeats(rows)) > edges;
     int written = edges;
     if (repeating) {
@@ -99,12 +96,8 @@ public final class RowBlocks {
       doublesAt(encoded, at).put(batch.weights, 0, edges);
       at += edges * Double.BYTES;
     }
-    Bytes.putInt(encoded, 0, rows);
-    Bytes.putInt(encoded, Integer.BYTES, edges);
-    Bytes.putInt(
-        encoded,
-        2 * Integer.BYTES,
-        (hasWeights ? WEIGHTS : 0) | (gaps ? GAPS : 0) | (repeating ? REPEATS : 0));
+    writeHeader(
+        rows, edges, (hasWeights ? WEIGHTS : 0) | (gaps ? GAPS : 0) | (repeating ? REPEATS : 0));
     return at;
   }
 
@@ -116,32 +109,68 @@ public final class RowBlocks {
    *     time
    */
   public void decode(byte[] bytes, int length, boolean withTargets, RowBatch batch) {
-    int rows = Bytes.getInt(bytes, 0);
-    int edges = Bytes.getInt(bytes, Integer.BYTES);
-    int flags = Bytes.getInt(bytes, 2 * Integer.BYTES);
-    long[] values = column(Math.max(rows, edges));
-    batch.clear();
-    batch.reserve(rows + 1, edges + 1);
-    batch.rows = rows;
-    int at = read(bytes, HEADER_BYTES, rows, batch.sources);
-    at = read(bytes, at, rows, values);
-    accumulateRows(batch, values);
+    int flags = flagsOf(bytes);
+    int at = readRows(bytes, batch);
+    int rows = batch.rows;
+    int edges = batch.edges();
+    batch.reserveEdges();
     if (withTargets && (flags & REPEATS) != 0) {
       at = read(bytes, at, rows, repeats(rows));
-      read(bytes, at, edges - sum(repeats, rows), values);
-      fillInRepeats(batch, repeats, values);
+      read(bytes, at, edges - sum(repeats, rows), column(edges));
+      fillInRepeats(batch, repeats, 0, column);
     } else if (withTargets && (flags & GAPS) != 0) {
       read(bytes, at, edges, batch.targets);
       addPrevious(batch);
     } else if (withTargets) {
       read(bytes, at, edges, batch.targets);
-      batch.spreadSources(values);
-      fromDifferences(batch.targets, values, edges);
+      addSources(batch);
     }
-    if (batch.weighted && (flags & WEIGHTS) == 0) {
-      Arrays.fill(batch.weights, 0, edges, 1);
+    readWeights(bytes, length - edges * Double.BYTES, batch);
+  }
+
+  static int flagsOf(byte[] bytes) {
+    return Bytes.getInt(bytes, 2 * Integer.BYTES);
+  }
+
+  void writeHeader(int rows, int edges, int flags) {
+    Bytes.putInt(encoded, 0, rows);
+    Bytes.putInt(encoded, Integer.BYTES, edges);
+    Bytes.putInt(encoded, 2 * Integer.BYTES, flags);
+  }
+
+  /** Writes the sources and the degrees, and returns their end. */
+  int writeRows(RowBatch batch) {
+    long[] values = column(batch.rows);
+    subtractSources(batch, values);
+    int at = write(values, batch.rows, encoded, HEADER_BYTES);
+    findDegrees(batch, values);
+    return write(values, batch.rows, encoded, at);
+  }
+
+  /** The inverse of {@link #writeRows}. It makes no room for the edges. */
+  int readRows(byte[] bytes, RowBatch batch) {
+    int rows = Bytes.getInt(bytes, 0);
+    batch.clear();
+    batch.reserve(rows + 1, 0);
+    batch.rows = rows;
+    int at = read(bytes, HEADER_BYTES, rows, batch.sources);
+    at = read(bytes, at, rows, column(rows));
+    accumulateRows(batch, column);
+    return at;
+  }
+
+  /** Turns a batch's targets, which are differences from their sources, into ids. */
+  void addSources(RowBatch batch) {
+    batch.spreadSources(column(batch.edges()));
+    fromDifferences(batch.targets, column, batch.edges());
+  }
+
+  /** Those of the batch's edges begin at this offset, if the block has any. */
+  static void readWeights(byte[] bytes, int offset, RowBatch batch) {
+    if (batch.weighted && (flagsOf(bytes) & WEIGHTS) == 0) {
+      Arrays.fill(batch.weights, 0, batch.edges(), 1);
     } else if (batch.weighted) {
-      doublesAt(bytes, length - edges * Double.BYTES).get(batch.weights, 0, edges);
+      doublesAt(bytes, offset).get(batch.weights, 0, batch.edges());
     }
   }
 
@@ -155,7 +184,7 @@ public final class RowBlocks {
     return false;
   }
 
-  private long[] column(int length) {
+  long[] column(int length) {
     column = column.length <= length ? new long[length + length / 8 + 1] : column;
     return column;
   }
@@ -235,13 +264,15 @@ public final class RowBlocks {
     return count;
   }
 
-  private static void fillInRepeats(RowBatch batch, long[] repeats, long[] differences) {
+  /** The first row's repeated targets must be in their places already. */
+  static void fillInRepeats(RowBatch batch, long[] repeats, int firstRow, long[] differences) {
     long[] targets = batch.targets;
     for (int row = 0, before = 0, next = 0; row < batch.rows; before = batch.starts[row++]) {
-      System.arraycopy(targets, before, targets, batch.starts[row], (int) repeats[row]);
+      int repeated = (int) repeats[firstRow + row];
+      System.arraycopy(targets, before, targets, batch.starts[row], repeated);
       long source = batch.sources[row];
       int end = batch.starts[row + 1];
-      for (int edge = batch.starts[row] + (int) repeats[row]; edge < end; edge++) {
+      for (int edge = batch.starts[row] + repeated; edge < end; edge++) {
         targets[edge] = source + Varints.unzigzag(differences[next++]);
       }
     }
@@ -280,7 +311,7 @@ public final class RowBlocks {
   }
 
   /** Writes two lengths to a byte, so it may add a zero to the values. Returns the end. */
-  private static int write(long[] values, int count, byte[] bytes, int offset) {
+  static int write(long[] values, int count, byte[] bytes, int offset) {
     values[count] = 0;
     int pairs = (count + 1) / 2;
     int at = offset + pairs;
@@ -298,14 +329,73 @@ public final class RowBlocks {
   }
 
   /** The values must have room for an even count. Returns the end. */
-  private static int read(byte[] bytes, int offset, int count, long[] values) {
+  static int read(byte[] bytes, int offset, int count, long[] values) {
     int pairs = (count + 1) / 2;
-    int at = offset + pairs;
+    return readPairs(bytes, offset, offset + pairs, pairs, values, 0);
+  }
+
+  /**
+   * Reads some of a column's numbers, and returns their end.
+   *
+   * @param offset where the column's lengths begin
+   * @param at where the bytes of the first number begin
+   */
+  static int read(byte[] bytes, int offset, int first, int count, int at, long[] values) {
+    int end = at;
+    int odd = Math.min(count, first & 1);
+    if (odd == 1) {
+      values[0] = Bytes.getLong(bytes, end) & MASKS[lengthOf(bytes, offset, first)];
+      end += lengthOf(bytes, offset, first);
+    }
+    end = readPairs(bytes, offset + (first + 1) / 2, end, (count - odd) / 2, values, odd);
+    if ((count - odd) % 2 == 1) {
+      int length = lengthOf(bytes, offset, first + count - 1);
+      values[count - 1] = Bytes.getLong(bytes, end) & MASKS[length];
+      end += length;
+    }
+    return end;
+  }
+
+  /** The bytes of some of a column's numbers. */
+  static int lengthOf(byte[] bytes, int offset, int from, int to) {
+    int sum = 0;
+    for (int pair = from / 2; pair < to / 2; pair++) {
+      sum += (bytes[offset + pair] & 15) + (bytes[offset + pair] >> 4 & 15);
+    }
+    return sum
+        - (from & 1) * lengthOf(bytes, offset, from & ~1)
+        + (to & 1) * lengthOf(bytes, offset, to & ~1);
+  }
+
+  /**
+   * Copies the lengths of some of a column's numbers to the start of another, and returns their
+   * end.
+   */
+  static int copyLengths(byte[] bytes, int offset, int first, int count, byte[] into, int at) {
+    int shift = 4 * (first & 1);
+    int from = offset + first / 2;
+    int pairs = (count + 1) / 2;
     for (int pair = 0; pair < pairs; pair++) {
-      int firstLength = bytes[offset + pair] & 15;
-      int secondLength = bytes[offset + pair] >> 4 & 15;
-      values[2 * pair] = Bytes.getLong(bytes, at) & MASKS[firstLength];
-      values[2 * pair + 1] = Bytes.getLong(bytes, at + firstLength) & MASKS[secondLength];
+      into[at + pair] = (byte) ((bytes[from + pair] & 0xff | bytes[from + pair + 1] << 8) >> shift);
+    }
+    if (count % 2 == 1) {
+      into[at + pairs - 1] &= 15;
+    }
+    return at + pairs;
+  }
+
+  private static int lengthOf(byte[] bytes, int offset, int number) {
+    return bytes[offset + number / 2] >> 4 * (number & 1) & 15;
+  }
+
+  private static int readPairs(
+      byte[] bytes, int lengths, int from, int pairs, long[] values, int first) {
+    int at = from;
+    for (int pair = 0; pair < pairs; pair++) {
+      int firstLength = bytes[lengths + pair] & 15;
+      int secondLength = bytes[lengths + pair] >> 4 & 15;
+      values[first + 2 * pair] = Bytes.getLong(bytes, at) & MASKS[firstLength];
+      values[first + 2 * pair + 1] = Bytes.getLong(bytes, at + firstLength) & MASKS[secondLength];
       at += firstLength + secondLength;
     }
     return at;

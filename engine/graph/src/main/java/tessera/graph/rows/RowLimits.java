@@ -32,6 +32,11 @@ public record RowLimits(int sortSize, int threads) {
     return Math.min(4096, sortSize / 32);
   }
 
+  /** How much of a block a merge decodes at once. */
+  int pieceSize() {
+    return Math.max(8, blockSize() / 8);
+  }
+
   /** How much a merge sorts at once. */
   int windowSize() {
     return Math.min(1 << 16, sortSize / 8);

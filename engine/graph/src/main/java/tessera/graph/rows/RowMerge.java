@@ -5,32 +5,54 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
 
 /**
  * Merges blocks into one ascending stream: the second phase of an external sort.
  *
- * <p>Blocks are opened in the order of their first sources, a window at a time, and all rows up to
- * the next unopened block are radix-sorted together. With hundreds of runs that costs less than a
- * heap. Rows outside an extent are left out.
+ * <p>Blocks are decoded in small <em>pieces</em>, in the order of their first sources, a window at
+ * a time. All rows up to the next piece are then radix-sorted together. With hundreds of runs that
+ * costs less than a heap of rows. Rows outside an extent are left out.
  */
 final class RowMerge implements RowCursor {
   static final Comparator<StoredBlock> ORDER =
       Comparator.comparing(StoredBlock::first, Long::compareUnsigned)
           .thenComparing(StoredBlock::last, Long::compareUnsigned);
 
-  /** Each window visits every open block, which must be worth it. */
-  private static final int MIN_SIZE_PER_OPEN_BLOCK = 64;
+  /** Each window visits every open piece, which must be worth it. */
+  private static final int MIN_SIZE_PER_OPEN_PIECE = 128;
 
-  /** An open block, whose rows from {@code taken} up to {@code end} are yet to be passed on. */
-  private static final class Open {
+  /** What is counted as one unit of size, of a block that stays encoded. */
+  private static final int BYTES_PER_UNIT = 32;
+
+  private static final int OUTLINE_BYTES_PER_ROW = 20;
+
+  /**
+   * A block that has rows left to decode, up to {@code end}. The next has the source {@code next}.
+   */
+  private static final class Begun implements Comparable<Begun> {
+    final BlockReader reader = new BlockReader();
+    long @Nullable [] ids;
+    int end;
+    long next;
+
+    @Override
+    public int compareTo(Begun other) {
+      return Long.compareUnsigned(next, other.next);
+    }
+  }
+
+  /** Decoded rows, of which those from {@code taken} on are yet to be passed on. */
+  private static final class Piece {
     final RowBatch rows;
     int taken;
-    int end;
+    long next;
 
-    Open(boolean weighted) {
+    Piece(boolean weighted) {
       rows = new RowBatch(weighted);
     }
   }
@@ -41,7 +63,8 @@ final class RowMerge implements RowCursor {
   static final class Buffers {
     private final RowBlocks codec = new RowBlocks();
     private final RowSorter sorter;
-    private final Deque<Open> spare = new ArrayDeque<>();
+    private final Deque<Begun> spareReaders = new ArrayDeque<>();
+    private final Deque<Piece> sparePieces = new ArrayDeque<>();
     private final RowBatch window;
 
     Buffers(boolean weighted) {
@@ -51,41 +74,56 @@ final class RowMerge implements RowCursor {
   }
 
   private final List<StoredBlock> blocks;
+  private final Map<StoredBlock, long[]> ids;
   private final Extent wanted;
-  private final int windowSize;
+  private final RowLimits limits;
   private final TaskThread thread;
   private final Buffers buffers;
-  private final List<Open> open = new ArrayList<>();
+  private final Queue<Begun> begun = new PriorityQueue<>();
+  private final List<Piece> open = new ArrayList<>();
   private RowBatch batch;
   private int nextBlock;
 
-  /** The blocks are in {@link #ORDER}. The buffers are in use until the stream ends. */
+  /**
+   * The blocks are in {@link #ORDER}. The buffers are in use until the stream ends.
+   *
+   * @param ids for each block whose rows have positions in place of ids, the ascending ids. All its
+   *     rows must be wanted, and its first and last source be given as ids
+   */
   RowMerge(
       List<StoredBlock> blocks,
+      Map<StoredBlock, long[]> ids,
       Extent wanted,
       RowLimits limits,
       Buffers buffers,
       TaskThread thread) {
     this.blocks = blocks;
+    this.ids = ids;
     this.wanted = wanted;
+    this.limits = limits;
     this.buffers = buffers;
     this.thread = thread;
-    windowSize = limits.windowSize();
     batch = buffers.window;
   }
 
-  /** The greatest total size of the blocks, in {@link #ORDER}, that a merge has open at once. */
-  static long overlap(List<StoredBlock> blocks) {
+  /** What a merge holds of a block that it has begun, in the unit of {@link RowBatch#size}. */
+  static int heldSize(StoredBlock block, RowLimits limits) {
+    int encoded = block.bytes().length() + OUTLINE_BYTES_PER_ROW * block.rows();
+    return Math.min(block.size(), limits.pieceSize() + encoded / BYTES_PER_UNIT);
+  }
+
+  /** The most that a merge holds at once of these blocks, which are in {@link #ORDER}. */
+  static long overlap(List<StoredBlock> blocks, RowLimits limits) {
     Queue<StoredBlock> open =
         new PriorityQueue<>(Comparator.comparing(StoredBlock::last, Long::compareUnsigned));
     long size = 0;
     long greatest = 0;
     for (StoredBlock block : blocks) {
       while (!open.isEmpty() && Long.compareUnsigned(open.peek().last(), block.first()) <= 0) {
-        size -= open.remove().size();
+        size -= heldSize(open.remove(), limits);
       }
       open.add(block);
-      size += block.size();
+      size += heldSize(block, limits);
       greatest = Math.max(greatest, size);
     }
     return greatest;
@@ -93,19 +131,19 @@ final class RowMerge implements RowCursor {
 
   @Override
   public boolean next() {
-    buffers.window.clear();
-    while (buffers.window.rows == 0 && nextBlock < blocks.size()) {
+    RowBatch window = buffers.window;
+    window.clear();
+    while (window.rows == 0 && hasUnread()) {
       thread.checkAborted();
-      int opened = openWindow();
-      boolean alone = opened == 1 && open.size() == 1;
-      takeUpTo(firstOf(nextBlock));
-      batch =
-          alone || buffers.window.rows == 0 ? buffers.window : buffers.sorter.sort(buffers.window);
-      if (batch.rows > 0) {
-        return true;
+      int windowSize = limits.windowSize();
+      int maxSize =
+          Math.clamp((long) MIN_SIZE_PER_OPEN_PIECE * open.size(), windowSize, 4 * windowSize);
+      for (int size = 0; size < maxSize && hasUnread(); ) {
+        size += blockIsNext() ? begin(blocks.get(nextBlock++)) : decode(begun.remove());
       }
+      batch = takeUpTo(firstUnread()) ? window : buffers.sorter.sort(window);
     }
-    return false;
+    return window.rows > 0;
   }
 
   @Override
@@ -113,44 +151,108 @@ final class RowMerge implements RowCursor {
     return batch;
   }
 
-  /** Returns how many blocks it opened. One that overlaps no other is a window by itself. */
-  private int openWindow() {
-    int first = nextBlock;
-    int maxSize =
-        open.isEmpty() && endsBeforeNext(first)
-            ? 1
-            : Math.clamp((long) MIN_SIZE_PER_OPEN_BLOCK * open.size(), windowSize, 4 * windowSize);
-    for (int size = 0; size < maxSize && nextBlock < blocks.size(); nextBlock++) {
-      Open block = buffers.spare.isEmpty() ? new Open(batch.weighted) : buffers.spare.pop();
-      blocks.get(nextBlock).read(buffers.codec, block.rows);
-      block.taken = block.rows.firstRowFrom(wanted.first());
-      block.end = block.rows.firstRowAbove(wanted.last(), block.taken);
-      open.add(block);
-      size += block.rows.size();
+  private boolean hasUnread() {
+    return nextBlock < blocks.size() || !begun.isEmpty();
+  }
+
+  private boolean blockIsNext() {
+    return nextBlock < blocks.size()
+        && (begun.isEmpty()
+            || Long.compareUnsigned(blocks.get(nextBlock).first(), begun.element().next) < 0);
+  }
+
+  /** No source that has not been decoded is lower. At the end, the highest id. */
+  private long firstUnread() {
+    if (blockIsNext()) {
+      return blocks.get(nextBlock).first();
     }
-    return nextBlock - first;
+    return begun.isEmpty() ? -1 : begun.element().next;
   }
 
-  private boolean endsBeforeNext(int block) {
-    return Long.compareUnsigned(blocks.get(block).last(), firstOf(block + 1)) <= 0;
-  }
-
-  /** After the last block, the highest id. */
-  private long firstOf(int block) {
-    return block < blocks.size() ? blocks.get(block).first() : -1;
-  }
-
-  private void takeUpTo(long source) {
-    for (Open block : open) {
-      int end = Math.min(block.end, block.rows.firstRowAbove(source, block.taken));
-      if (end > block.taken) {
-        buffers.window.addRows(block.rows, block.taken, end);
-        block.taken = end;
-      }
-      if (block.taken == block.end) {
-        buffers.spare.push(block);
-      }
+  /** Returns the size of its first piece. */
+  private int begin(StoredBlock stored) {
+    Begun block = buffers.spareReaders.isEmpty() ? new Begun() : buffers.spareReaders.pop();
+    BlockReader reader = block.reader;
+    reader.open(stored.bytes(), buffers.codec);
+    int first = reader.outline.firstRowFrom(wanted.first());
+    block.end = reader.outline.firstRowAbove(wanted.last(), first);
+    if (first == block.end) {
+      buffers.spareReaders.push(block);
+      return 0;
     }
-    open.removeIf(block -> block.taken == block.end);
+    reader.skipTowards(first);
+    if (reader.row() < first) {
+      // The window is empty until all its pieces are open.
+      reader.read(first, buffers.codec, buffers.window);
+      buffers.window.clear();
+    }
+    block.ids = ids.isEmpty() ? null : ids.get(stored);
+    return decode(block);
+  }
+
+  /** Opens a block's next piece, and returns its size. */
+  private int decode(Begun block) {
+    BlockReader reader = block.reader;
+    Piece piece =
+        buffers.sparePieces.isEmpty() ? new Piece(batch.weighted) : buffers.sparePieces.pop();
+    RowBatch rows = piece.rows;
+    reader.read(reader.endWithin(limits.pieceSize(), block.end), buffers.codec, rows);
+    long[] byPosition = block.ids;
+    if (byPosition != null) {
+      replace(rows.sources, rows.rows, byPosition);
+      replace(rows.targets, rows.edges(), byPosition);
+    }
+    piece.taken = 0;
+    piece.next = rows.sources[0];
+    open.add(piece);
+    if (reader.row() < block.end) {
+      long next = reader.outline.sources[reader.row()];
+      block.next = byPosition == null ? next : byPosition[(int) next];
+      begun.add(block);
+    } else {
+      block.ids = null;
+      buffers.spareReaders.push(block);
+    }
+    return rows.size();
+  }
+
+  private static void replace(long[] positions, int count, long[] ids) {
+    for (int i = 0; i < count; i++) {
+      positions[i] = ids[(int) positions[i]];
+    }
+  }
+
+  /** Moves rows to the window, and says whether they ascend there. */
+  private boolean takeUpTo(long source) {
+    RowBatch window = buffers.window;
+    boolean ascending = true;
+    int kept = 0;
+    for (int i = 0; i < open.size(); i++) {
+      Piece piece = open.get(i);
+      RowBatch rows = piece.rows;
+      if (Long.compareUnsigned(piece.next, source) <= 0) {
+        ascending &=
+            window.rows == 0
+                || Long.compareUnsigned(window.sources[window.rows - 1], piece.next) <= 0;
+        int end = rows.firstRowAbove(source, piece.taken);
+        window.addRows(rows, piece.taken, end);
+        if (end == rows.rows) {
+          recycle(piece);
+          continue;
+        }
+        piece.taken = end;
+        piece.next = rows.sources[end];
+      }
+      open.set(kept++, piece);
+    }
+    open.subList(kept, open.size()).clear();
+    return ascending;
+  }
+
+  /** Otherwise each piece would in time grow to the longest row. */
+  private void recycle(Piece piece) {
+    if (piece.rows.targets.length <= 4 * limits.pieceSize()) {
+      buffers.sparePieces.push(piece);
+    }
   }
 }

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
@@ -106,7 +107,7 @@ public final class RowMerger {
 
     private RowCursor open(List<StoredBlock> blocks) {
       taken.add(Objects.requireNonNullElseGet(free.poll(), () -> new RowMerge.Buffers(weighted)));
-      return new RowMerge(blocks, wanted, limits, taken.getLast(), task.thread());
+      return new RowMerge(blocks, Map.of(), wanted, limits, taken.getLast(), task.thread());
     }
 
     /** Reads all open merges to their ends. */
@@ -132,11 +133,11 @@ public final class RowMerger {
      * merges at least two runs into one, so after log2(runs) passes at most, one run is left.
      */
     private List<StoredBlock> mergeUntilOverlapFits(List<StoredBlock> blocks) throws IOException {
-      if (RowMerge.overlap(blocks) <= limits.mergeSize()) {
+      if (RowMerge.overlap(blocks, limits) <= limits.mergeSize()) {
         return blocks;
       }
       List<List<StoredBlock>> runs = splitIntoRuns(blocks);
-      while (runs.size() > 1 && RowMerge.overlap(inOrder(runs)) > limits.mergeSize()) {
+      while (runs.size() > 1 && RowMerge.overlap(inOrder(runs), limits) > limits.mergeSize()) {
         List<List<StoredBlock>> merged = new ArrayList<>();
         for (int from = 0, to; from < runs.size(); from = to) {
           to = endOfGroup(runs, from);
@@ -152,7 +153,11 @@ public final class RowMerger {
     private int endOfGroup(List<List<StoredBlock>> runs, int from) {
       long size = 0;
       for (int run = from; run < runs.size(); run++) {
-        size += runs.get(run).stream().mapToInt(StoredBlock::size).max().orElse(0);
+        size +=
+            runs.get(run).stream()
+                .mapToInt(each -> RowMerge.heldSize(each, limits))
+                .max()
+                .orElse(0);
         if (run >= from + 2 && size > limits.mergeSize()) {
           return run;
         }

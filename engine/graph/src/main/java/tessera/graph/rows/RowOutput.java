@@ -36,6 +36,10 @@ public final class RowOutput {
     return new RowWriter(task, buffers, addsReverses, free::add);
   }
 
+  RowLimits limits() {
+    return limits;
+  }
+
   public boolean weighted() {
     return weighted;
   }

@@ -54,9 +54,10 @@ final class RunWriter {
 
   /** Passes on one or more sorted rows, past the buffer. */
   void passOn(RowBatch sorted, long runSize, Consumer<RowBatch> blocks) {
-    // A block's record takes heap, and a large load has thousands of runs.
-    long twoEach = Math.max(MIN_SORTED_BLOCK_SIZE, runSize / partitions / 2);
-    int maxSize = (int) Math.min(twoEach, 2L * SORTED_INPUT_BLOCKS * limits.blockSize());
+    // A block is read whole, although it is trimmed for sending, so it is about a partition's
+    // piece.
+    long piece = Math.max(MIN_SORTED_BLOCK_SIZE, runSize / partitions);
+    int maxSize = (int) Math.min(piece, 2L * SORTED_INPUT_BLOCKS * limits.blockSize());
     if (sorted.size() > maxSize) {
       sorted.cut(0, sorted.rows, maxSize, block, blocks);
     } else {

@@ -36,7 +36,8 @@ public record StoredBlock(
     return new Work.Keys(0, SECTION, sources.first(), sources.last(), range);
   }
 
-  static List<StoredBlock> of(List<Block> blocks) {
+  /** Those of some blocks of results, which hold rows. */
+  public static List<StoredBlock> of(List<Block> blocks) {
     return blocks.stream()
         .map(
             each ->
@@ -52,42 +53,53 @@ public record StoredBlock(
 
   /** Adds a sorted batch, of a size below 2^16, to a result. */
   static void write(RowBatch batch, int precedence, RowBlocks codec, Result.Writer result) {
+    write(batch, precedence, codec, result, SECTION);
+  }
+
+  /** The same, in another section. */
+  public static void write(
+      RowBatch batch, int precedence, RowBlocks codec, Result.Writer result, int section) {
     int length = codec.encode(batch, false) + RowBlocks.PADDING;
     long tag = tag(batch.rows, batch.edges(), precedence);
     Extent extent = batch.extent();
-    result.add(SECTION, extent.first(), extent.last(), tag, codec.encoded(), 0, length);
+    result.add(section, extent.first(), extent.last(), tag, codec.encoded(), 0, length);
   }
 
   /**
-   * A block of a result with only the rows of some sources, if it has any. If that would save less
-   * than about half, it stays as it is.
+   * A block of a result with the rows of some sources and few others, if it has any. If that would
+   * save little, it stays as it is.
    */
-  public static Optional<Block> trim(Block whole, Extent sources, boolean weighted) {
+  public static Optional<Block> trim(Block whole, Extent sources) {
     long first = Bits.maxUnsigned(whole.first(), sources.first());
     long last = Bits.minUnsigned(whole.last(), sources.last());
-    if (Long.compareUnsigned(last - first, (whole.last() - whole.first()) >>> 1) >= 0) {
+    long span = whole.last() - whole.first();
+    if (Long.compareUnsigned(last - first, span - (span >>> 3)) >= 0) {
       return Optional.of(whole);
     }
-    StoredBlock block = of(List.of(whole)).getFirst();
     RowBlocks codec = new RowBlocks();
-    RowBatch rows = new RowBatch(weighted);
-    block.read(codec, rows);
-    int from = rows.firstRowFrom(first);
-    int to = rows.firstRowAbove(last, from);
+    BlockReader reader = new BlockReader();
+    reader.open(whole.bytes(), codec);
+    int from = reader.outline.firstRowFrom(first);
+    int to = reader.outline.firstRowAbove(last, from);
     if (from == to) {
       return Optional.empty();
     }
-    RowBatch piece = new RowBatch(weighted);
-    piece.addRows(rows, from, to);
-    int length = codec.encode(piece, false) + RowBlocks.PADDING;
+    RowBatch piece = new RowBatch(false);
+    reader.skipTowards(from);
+    int length = reader.cut(to, codec, piece) + RowBlocks.PADDING;
     return Optional.of(
         new Block(
             whole.task(),
             SECTION,
             piece.extent().first(),
             piece.extent().last(),
-            tag(piece.rows, piece.edges(), block.precedence),
+            tag(piece.rows, piece.edges(), (int) (whole.tag() >>> Integer.SIZE)),
             whole.bytes().file().wrap(Arrays.copyOf(codec.encoded(), length))));
+  }
+
+  /** The same block, placed by the ids that its sources are the positions of. */
+  StoredBlock withExtentIn(long[] ids) {
+    return new StoredBlock(bytes, ids[(int) first], ids[(int) last], rows, edges, precedence);
   }
 
   /** Adds this block to a result, without reading it if it is on this worker. */

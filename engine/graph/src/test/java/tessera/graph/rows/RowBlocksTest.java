@@ -2,9 +2,15 @@ package tessera.graph.rows;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.stage.Block;
+import tessera.formats.Storage;
 
 class RowBlocksTest {
   private final Random random = new Random(1);
@@ -13,11 +19,7 @@ class RowBlocksTest {
   @Test
   void rowsComeBackWhateverTheyRepeat() {
     for (int attempt = 0; attempt < 2000; attempt++) {
-      long[] menu = random.longs(random.nextInt(8)).toArray();
-      RowBatch rows = new RowBatch(random.nextBoolean());
-      for (int source = random.nextInt(30); source < 30; source++) {
-        add(source, Arrays.copyOf(menu, random.nextInt(menu.length + 1)), random.nextInt(3), rows);
-      }
+      RowBatch rows = someRows();
       int length = coding.encode(rows, false);
       RowBatch read = new RowBatch(rows.weighted);
       new RowBlocks().decode(coding.encoded(), length, true, read);
@@ -33,6 +35,72 @@ class RowBlocksTest {
       add(source, menu, 1, rows);
     }
     assertThat(coding.encode(rows, false)).isLessThan(2000);
+  }
+
+  @Test
+  void blockIsReadInPiecesFromAnyRow(@TempDir Path directory) {
+    BlockReader reader = new BlockReader();
+    try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
+      LocalFile file = files.create();
+      for (int attempt = 0; attempt < 2000; attempt++) {
+        RowBatch rows = someRows();
+        reader.open(StoredBlock.write(rows, 0, coding, file).bytes(), coding);
+        int wanted = random.nextInt(rows.rows);
+        reader.skipTowards(wanted);
+        assertThat(reader.row()).isLessThanOrEqualTo(wanted);
+        RowBatch piece = new RowBatch(rows.weighted);
+        for (int from; (from = reader.row()) < rows.rows; ) {
+          int size = random.nextInt(25);
+          reader.read(reader.endWithin(size, rows.rows), coding, piece);
+          assertThat(piece.rows == 1 || piece.size() <= size).isTrue();
+          assertThat(contentsOf(piece)).isDeepEqualTo(contentsOf(rows, from, reader.row()));
+        }
+      }
+    }
+  }
+
+  @Test
+  void trimmedBlockHasTheWantedRowsAndOnlyThoseBeforeThemWhoseTargetsTheyRepeat(
+      @TempDir Path directory) {
+    try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
+      LocalFile file = files.create();
+      for (int attempt = 0; attempt < 2000; attempt++) {
+        RowBatch rows = someRows();
+        int from = random.nextInt(rows.rows);
+        int to = from + 1 + random.nextInt(Math.min(rows.rows - from, (rows.rows + 1) / 2));
+        StoredBlock stored = StoredBlock.write(rows, 0, coding, file);
+        Block whole = new Block(0, 0, stored.first(), stored.last(), 3L << 32, stored.bytes());
+        Extent wanted = new Extent(rows.sources[from], rows.sources[to - 1]);
+        StoredBlock trimmed =
+            StoredBlock.of(StoredBlock.trim(whole, wanted).stream().toList()).getFirst();
+        RowBatch read = new RowBatch(rows.weighted);
+        trimmed.read(coding, read);
+
+        int first = to - read.rows;
+        assertThat(first).isBetween(0, from);
+        assertThat(contentsOf(read)).isDeepEqualTo(contentsOf(rows, first, to));
+        assertThat(new Extent(trimmed.first(), trimmed.last())).isEqualTo(read.extent());
+        assertThat(trimmed.precedence()).isEqualTo(3);
+        for (int row = first + 1; row <= from; row++) {
+          assertThat(rows.targets[rows.starts[row]]).isEqualTo(rows.targets[rows.starts[first]]);
+        }
+      }
+    }
+  }
+
+  private RowBatch someRows() {
+    long[] menu = random.longs(random.nextInt(8)).toArray();
+    RowBatch rows = new RowBatch(random.nextBoolean());
+    for (int source = random.nextInt(30); source < 30; source++) {
+      add(source, Arrays.copyOf(menu, random.nextInt(menu.length + 1)), random.nextInt(3), rows);
+    }
+    return rows;
+  }
+
+  private static Object[][] contentsOf(RowBatch rows, int from, int to) {
+    RowBatch some = new RowBatch(rows.weighted);
+    some.addRows(rows, from, to);
+    return contentsOf(some);
   }
 
   private void add(long source, long[] menu, int others, RowBatch rows) {

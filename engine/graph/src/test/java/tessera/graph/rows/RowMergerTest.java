@@ -106,7 +106,7 @@ class RowMergerTest {
                 new RowMerger(LIMITS, false).merge(blocks, Extent.ALL, task);
                 assertThat(task.temporaryFile().bytes()).isLessThan(3 * inputBytes);
               });
-      assertThat(RowMerge.overlap(merged)).isLessThanOrEqualTo(LIMITS.mergeSize());
+      assertThat(RowMerge.overlap(merged, LIMITS)).isLessThanOrEqualTo(LIMITS.mergeSize());
       StoredRows sorted = new StoredRows(0, merged, false);
 
       BitSet targets = new BitSet();
