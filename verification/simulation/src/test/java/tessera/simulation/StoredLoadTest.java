@@ -90,7 +90,7 @@ class StoredLoadTest {
     }
   }
 
-  /** The first load writes and stores partitions, and a recovery reads, adopts and joins them. */
+  /** The first load writes and stores partitions, and a recovery reads them and lays them out. */
   @ParameterizedTest
   @ValueSource(strings = {"numbers", "text"})
   void lossInAnyStepOfALoadOrOfAnAdoptionGivesTheSameRanks(String ids) {
@@ -144,47 +144,9 @@ class StoredLoadTest {
         .matches(event -> Double.parseDouble(event.get("seconds").orElseThrow()) < 5);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"numbers", "text"})
-  void jobThatKeepsLosingWorkersNoLongerWaitsForFilesForItsStore(String ids) {
-    AtomicInteger deaths = new AtomicInteger();
-    SingleJobRun.Ending ending =
-        run(
-            ids,
-            (cluster, _) -> {
-              cluster.workers().forEach(each -> each.setLag(SECOND / 50));
-              replaceWhileWriting(cluster, new SimulatedClient(cluster, "market", SECOND), deaths);
-            });
 
-    assertThat(deaths).hasValue(2);
-    assertThat(linesOf(ending)).isEqualTo(linesOf(run(ids, (_, _) -> {})));
-  }
 
-  /** Gives up after ten deaths. */
-  private static void replaceWhileWriting(
-      Cluster cluster, SimulatedClient client, AtomicInteger deaths) {
-    client.ask(
-        new Request.Describe(),
-        reply -> {
-          boolean strikes =
-              deaths.get() < 10
-                  && ((Reply.Described) reply)
-                      .status().jobs().stream()
-                          .flatMap(job -> job.step().stream())
-                          .anyMatch(step -> step.place().endsWith("writing partitions"));
-          if (strikes) {
-            cluster.workers().get(deaths.getAndIncrement()).kill();
-            cluster.addWorker();
-            cluster.workers().getLast().setLag(SECOND / 50);
-          }
-          cluster
-              .world()
-              .eventQueue()
-              .after(
-                  strikes ? SECOND / 2 : SECOND / 200,
-                  () -> replaceWhileWriting(cluster, client, deaths));
-        });
-  }
+
 
   @Test
   void loadThatIsDoneAgainCountsAsLost() {

@@ -75,7 +75,6 @@ public final class DriverEpoch {
    * @param listing the pages of the recorded {@link InputListing}, if there is one
    * @param doubtsListing whether a worker has missed a file since the last load
    * @param inputIsSaved whether the checkpoint holds the input
-   * @param losesWorkersOften whether recoveries take much of the job's time
    */
   public record Start(
       Optional<JobMetadata.Inputs> inputs,
@@ -83,7 +82,6 @@ public final class DriverEpoch {
       boolean doubtsListing,
       boolean hasCheckpoint,
       boolean inputIsSaved,
-      boolean losesWorkersOften,
       int historyEntries) {}
 
   /**
@@ -122,7 +120,7 @@ public final class DriverEpoch {
   private final List<CompletableFuture<Boolean>> besideLoad = new ArrayList<>();
   private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
   private boolean resumesLoad;
-  private boolean losesWorkersOften;
+
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false, 0);
 
@@ -219,7 +217,7 @@ public final class DriverEpoch {
 
   /** Has workers read the input that they lack, and returns what is to be recorded. */
   private DriverMessage.Loaded load(Start start) throws IOException {
-    losesWorkersOften = start.losesWorkersOften;
+
     resumesLoad = !start.listing.isEmpty() || start.inputs.isPresent();
     FileStore files = asListed(environment.files(), start);
     InputSaving saving = new InputSaving(job, plan, environment);
@@ -471,7 +469,7 @@ public final class DriverEpoch {
 
             // Another build may parse the same files otherwise.
             .map(layout -> "%s/%08x.%d".formatted(layout.results(), Frames.BUILD, input))
-            .map(prefix -> new StorePlace(prefix, resumesLoad, !losesWorkersOften));
+            .map(prefix -> new StorePlace(prefix, resumesLoad));
       }
 
       @Override

@@ -12,9 +12,6 @@ sealed interface Command {
   /** Report all results and decisions that you hold. */
   record Survey() implements Command {}
 
-  /** Report the results that you hold of one stage. */
-  record Refresh(long stage) implements Command {}
-
   /** Keep these decisions, and then do the encoded command. */
   record Keep(List<Decision> decisions, byte[] then) implements Command {}
 

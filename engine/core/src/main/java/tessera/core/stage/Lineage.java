@@ -88,8 +88,7 @@ final class Lineage {
       int worker = workerOfTask.applyAsInt(task);
       if (worker != Stages.NOBODY
           && !holdings.prefer(stage, task, worker)
-          && (holdings.of(stage, task).isPresent()
-              || !(download(stage, task, worker) || stage.kind.equals(Stage.COPYING)))) {
+          && (holdings.of(stage, task).isPresent() || !download(stage, task, worker))) {
         wanted.put(task, worker);
       }
     }

@@ -1,18 +1,16 @@
 package tessera.core.stage;
 
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tessera.core.input.LocalFile;
 import tessera.core.step.Handover;
@@ -20,8 +18,9 @@ import tessera.core.step.TaskThread;
 import tessera.protocol.Wire;
 
 /**
- * Copies whole results between workers ahead of a move, beside any steps. The next epoch finds the
- * copies when it asks what the workers hold.
+ * Copies whole results to a worker ahead of a move, beside any steps. They come from the job's
+ * store if they are there, since a giver may be slow, or about to go, and has many takers. The next
+ * epoch finds the copies when it asks what the workers hold.
  */
 public final class ResultCopies {
   /** A copy is only a convenience, so it may take at most this fraction of a disk's free space. */
@@ -35,11 +34,22 @@ public final class ResultCopies {
   /**
    * A result that a worker holds.
    *
-   * @param lasting whether its stage {@link StageRunner#outlastsLoad}, and the worker made it or
-   *     has outlived the executor that it copied it from. Only those need a spare, or copies would
-   *     multiply
+   * @param lasting whether the worker made it, and its stage {@link StageRunner#outlastsLoad}
+   * @param source the executor from which it was copied, if it lasts
+   * @param stored its file in the store, if that is whole
    */
-  public record Offer(long stage, int task, long bytes, boolean lasting) {}
+  public record Offer(
+      long stage,
+      int task,
+      long bytes,
+      boolean lasting,
+      Optional<String> source,
+      Optional<String> stored) {
+    /** A copy needs one only once it has outlived its source, or copies would multiply. */
+    public boolean needsSpare(Handover handover) {
+      return lasting || source.filter(each -> !handover.executors().contains(each)).isPresent();
+    }
+  }
 
   private record Key(long stage, int task) {}
 
@@ -49,16 +59,9 @@ public final class ResultCopies {
   /** The executor from which each lasting result was copied. */
   private final Map<Key, String> sources = new ConcurrentHashMap<>();
 
-  private volatile Set<String> executors = Set.of();
-
   public ResultCopies(StageRunner runner) {
     this.runner = runner;
     results = runner.results;
-  }
-
-  /** Comes before the offers for that move. */
-  public void begin(Handover handover) {
-    executors = Set.copyOf(handover.executors());
   }
 
   public List<Offer> offers() {
@@ -67,24 +70,26 @@ public final class ResultCopies {
       for (Holding held : results.holdings(Stages.NOBODY)) {
         List<Block> blocks = results.get(held.stage(), held.task()).blocks();
         long bytes = blocks.stream().mapToLong(block -> block.bytes().length()).sum();
-        String source = sources.get(new Key(held.stage(), held.task()));
-        boolean lasting =
-            held.nanos() > 0
-                ? runner.lastingStages.contains(held.stage())
-                : source != null && !executors.contains(source);
-        offers.add(new Offer(held.stage(), held.task(), bytes, lasting));
+        offers.add(
+            new Offer(
+                held.stage(),
+                held.task(),
+                bytes,
+                held.nanos() > 0 && runner.lastingStages.contains(held.stage()),
+                Optional.ofNullable(sources.get(new Key(held.stage(), held.task()))),
+                runner.store.flatMap(
+                    store -> store.locationOf(held.stage(), held.task(), blocks))));
       }
     }
     return offers;
   }
 
-  /** Asks a giver what it has for a move. */
-  public byte[] askStock(int giver, long move, TaskThread thread) {
-    return thread.await(
-        thread.ask(giver, ByteBuffer.allocate(1 + Long.BYTES).put(STOCK).putLong(move).array()));
+  /** Asks a giver what it has. */
+  public byte[] askStock(int giver, TaskThread thread) {
+    return thread.await(thread.ask(giver, new byte[] {STOCK}));
   }
 
-  /** Waits a little, before a giver that was not ready is asked again. */
+  /** Waits a little. */
   public void pause(TaskThread thread) {
     CompletableFuture<Boolean> over = new CompletableFuture<>();
     runner.files.environment().orElseThrow().scheduler().schedule(POLL, () -> over.complete(true));
@@ -92,12 +97,12 @@ public final class ResultCopies {
   }
 
   /**
-   * Answers {@link #askStock} by a function of the move, and {@link #fetch} itself; with nothing,
-   * if a step has dropped a result meanwhile.
+   * Answers {@link #askStock} from a supplier, and {@link #fetch} itself; with nothing, if a step
+   * has dropped a result meanwhile.
    */
-  public byte[] answer(byte[] request, LongFunction<byte[]> stock) {
+  public byte[] answer(byte[] request, Supplier<byte[]> stock) {
     if (request[0] == STOCK) {
-      return stock.apply(ByteBuffer.wrap(request).getLong(1));
+      return stock.get();
     }
     var fetch = (Request.Fetch) Wire.decode(Request.class, request);
     // No step can delete the blocks, or move them to the disk, while they are read.
@@ -115,19 +120,27 @@ public final class ResultCopies {
     var machine = handover.placement().machines().get(handover.worker());
     Transfer transfer = new Transfer(thread, handover.worker(), machine);
     wanted.stream()
-        .filter(Offer::lasting)
+        .filter(each -> each.needsSpare(handover))
         .forEach(
             each ->
                 sources.putIfAbsent(
                     new Key(each.stage, each.task), handover.executors().get(giver)));
+    runner.store.ifPresent(
+        store ->
+            store.downloadBesideSteps(ifRoomFor(wanted.stream().filter(lacking).toList()), thread));
     wanted.stream()
         .filter(lacking)
         .collect(Collectors.groupingBy(Offer::stage, TreeMap::new, Collectors.toList()))
         .forEach((stage, offers) -> copy(stage, offers, giver, transfer));
   }
 
+  private List<Offer> ifRoomFor(List<Offer> offers) {
+    long bytes = offers.stream().mapToLong(Offer::bytes).sum();
+    return bytes > runner.files.freeBytes() / DISK_FRACTION ? List.of() : offers;
+  }
+
   private void copy(long stage, List<Offer> offers, int giver, Transfer transfer) {
-    if (offers.stream().mapToLong(Offer::bytes).sum() > runner.files.freeBytes() / DISK_FRACTION) {
+    if (ifRoomFor(offers).isEmpty()) {
       return;
     }
     var tasks = new TreeMap<>(Map.of(giver, offers.stream().mapToInt(Offer::task).toArray()));

@@ -8,8 +8,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -43,6 +45,9 @@ final class ResultStore {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
+  /** For a result that another worker has too. */
+  private static final Duration BRIEF_PATIENCE = Duration.ofSeconds(2);
+
   /** Ten times what a byte costs a core to send, so that copies add at most a tenth to a stage. */
   private static final int LEAST_NANOS_PER_BYTE = 250;
 
@@ -60,8 +65,8 @@ final class ResultStore {
   /** Those that are waiting or running. The driver asks again for all that it does not find. */
   private final Set<Name> unfinished = new HashSet<>();
 
-  /** Those that this worker has written to the store, or read from it. */
-  private final Set<Name> inStore = new HashSet<>();
+  /** Those that this worker has written to the store, or read from it, and where. */
+  private final Map<Name, String> inStore = new HashMap<>();
 
   private int running;
   private CompletableFuture<Boolean> uploadEnded = new CompletableFuture<>();
@@ -92,12 +97,37 @@ final class ResultStore {
     return new Name(stage, task, blocks.getFirst().tag(), ResultFile.bytesOf(blocks), 0);
   }
 
-  private synchronized boolean isInStore(Name name) {
-    return inStore.contains(name);
+  /** Where a result with these blocks is in the store, if this worker knows. */
+  synchronized Optional<String> locationOf(long stage, int task, List<Block> blocks) {
+    return inStore.isEmpty()
+        ? Optional.empty()
+        : Optional.ofNullable(inStore.get(nameOf(stage, task, blocks)));
   }
 
-  private synchronized void noteInStore(Name name) {
-    inStore.add(name);
+  private synchronized void noteInStore(Name name, String location) {
+    inStore.put(name, location);
+  }
+
+  /** Reads those of the results that are in the store to the disk, as far as it answers at once. */
+  void downloadBesideSteps(List<ResultCopies.Offer> offers, TaskThread thread) {
+    Reading reading = new Reading(BRIEF_PATIENCE);
+    for (ResultCopies.Offer each : offers.stream().filter(it -> it.stored().isPresent()).toList()) {
+      String location = each.stored().orElseThrow();
+      LocalFile file = localFiles.create();
+      List<Block> blocks = List.of();
+      try {
+        blocks = reading.read(location, each.task(), file, thread);
+      } finally {
+        if (blocks.isEmpty()) {
+          file.close();
+        }
+      }
+      if (!blocks.isEmpty()) {
+        results.adopt(each.stage(), blocks, file);
+        noteInStore(
+            nameOf(each.stage(), each.task(), Result.Writer.copy(blocks).blocks()), location);
+      }
+    }
   }
 
   private void enqueue(Upload upload) {
@@ -160,7 +190,7 @@ final class ResultStore {
     try (FileStore.Writer file = environment.files().createUncached(location)) {
       ResultFile.write(content, new BufferedOutputStream(file, BUFFER_BYTES));
       file.commit();
-      noteInStore(of);
+      noteInStore(of, location);
       return true;
     } catch (IOException | RuntimeException e) {
       if (!blocks.get().isEmpty()) {
@@ -176,7 +206,7 @@ final class ResultStore {
     private final long heapBytes;
     private final byte[] command;
     private final Queue<Report> reports = new ConcurrentLinkedQueue<>();
-    private volatile boolean hangs;
+    private final Reading reading = new Reading(PATIENCE);
 
     StoreStep(String prefix, int worker, long heapBytes, byte[] command) {
       this.heapBytes = heapBytes;
@@ -226,7 +256,7 @@ final class ResultStore {
 
     private void uploadIfWorthIt(StoreCommand.Wanted wanted, boolean lacking) {
       Result result = results.get(wanted.stage(), wanted.task());
-      if (!lacking && isInStore(nameOf(wanted.stage(), wanted.task(), result.blocks()))) {
+      if (!lacking && locationOf(wanted.stage(), wanted.task(), result.blocks()).isPresent()) {
         return;
       }
       if (wanted.always()
@@ -249,7 +279,8 @@ final class ResultStore {
     private Report look(boolean forPlan, TaskThread thread) {
       int slash = prefix.lastIndexOf('/');
       List<Name> files =
-          ask(thread, () -> environment.files().list(prefix.substring(0, slash)))
+          reading
+              .ask(thread, () -> environment.files().list(prefix.substring(0, slash)))
               .orElse(List.of())
               .stream()
               .flatMap(file -> Name.ofWhole(file, prefix.substring(slash + 1)).stream())
@@ -257,7 +288,7 @@ final class ResultStore {
               .toList();
       for (Name plan : files.stream().filter(it -> forPlan && it.task() == PLAN).toList()) {
         try (LocalFile into = localFiles.create(plan.bytes())) {
-          for (Block block : read(plan, into, thread)) {
+          for (Block block : reading.read(plan.locationAfter(prefix), PLAN, into, thread)) {
             return new Report(files, block.bytes().read(new byte[0]), List.of());
           }
         }
@@ -268,11 +299,12 @@ final class ResultStore {
     private void download(Name name, TaskThread thread) {
       LocalFile file = results.takeFile(name.stage(), heapBytes);
       try {
-        List<Block> blocks = read(name, file, thread);
+        String location = name.locationAfter(prefix);
+        List<Block> blocks = reading.read(location, name.task(), file, thread);
         if (!blocks.isEmpty()) {
           Result result = Result.Writer.copy(blocks);
           results.put(name.stage(), name.task(), result);
-          noteInStore(nameOf(name.stage(), name.task(), result.blocks()));
+          noteInStore(nameOf(name.stage(), name.task(), result.blocks()), location);
           Holding held = Holding.of(name.stage(), name.task(), worker, result);
           reports.add(new Report(List.of(), new byte[0], List.of(held)));
         }
@@ -280,16 +312,25 @@ final class ResultStore {
         results.giveBack(name.stage(), file);
       }
     }
+  }
+
+  /** Calls to the store, which end once one has had no answer in time. */
+  private final class Reading {
+    private final Duration patience;
+    private volatile boolean hangs;
+
+    Reading(Duration patience) {
+      this.patience = patience;
+    }
 
     /** None if the file cannot be read whole. */
-    private List<Block> read(Name name, LocalFile into, TaskThread thread) {
-      String location = name.locationAfter(prefix);
+    List<Block> read(String location, int task, LocalFile into, TaskThread thread) {
       Optional<FileStore.Reader> file = ask(thread, () -> environment.files().open(location));
       if (file.isEmpty()) {
         return List.of();
       }
       try (var in = new BufferedInputStream(new Download(file.get(), thread), BUFFER_BYTES)) {
-        return ResultFile.read(in, name.task(), into);
+        return ResultFile.read(in, task, into);
       } catch (IOException e) {
         LOG.warn("cannot read {}: {}", location, e.toString());
         return List.of();
@@ -307,11 +348,11 @@ final class ResultStore {
       environment
           .scheduler()
           .schedule(
-              PATIENCE,
+              patience,
               () -> {
                 if (!answer.isDone()) {
                   hangs = true;
-                  LOG.warn("{} does not answer", prefix);
+                  LOG.warn("the store does not answer");
                   answer.complete(Optional.empty());
                 }
               });
@@ -323,7 +364,7 @@ final class ResultStore {
       try {
         return Optional.of(call.call());
       } catch (Exception e) {
-        LOG.warn("cannot use {}: {}", prefix, e.toString());
+        LOG.warn("cannot use the store: {}", e.toString());
         return Optional.empty();
       }
     }

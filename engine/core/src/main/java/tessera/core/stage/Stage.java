@@ -44,9 +44,6 @@ public final class Stage {
     ALWAYS
   }
 
-  /** The kind of every {@linkplain #given given} stage, whose only work is this. */
-  static final String COPYING = "copying partitions";
-
   final String kind;
   final byte[] command;
   private final int tasks;
@@ -84,16 +81,6 @@ public final class Stage {
    */
   public static Stage of(String kind, byte[] command, int tasks) {
     return new Stage(kind, command, tasks, hash(hash(tasks, kind), command));
-  }
-
-  /**
-   * A stage whose results no task computes: workers {@linkplain StageRunner#put put} them. {@link
-   * Stages#place} passes over those that nobody has.
-   *
-   * @param identity a hash of all that they depend on
-   */
-  public static Stage given(long identity, int tasks) {
-    return of(COPYING, new byte[0], tasks).identifiedBy(identity);
   }
 
   /** A hash of the kind, the command, the number of tasks, and the inputs' versions. */

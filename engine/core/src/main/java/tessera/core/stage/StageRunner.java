@@ -28,11 +28,6 @@ import tessera.protocol.Wire;
  * results and decisions from epoch to epoch. They go when the job's {@link LocalFiles} do.
  */
 public final class StageRunner {
-  /** Writes a result. */
-  @FunctionalInterface
-  public interface Content {
-    void writeTo(Result.Writer result) throws IOException;
-  }
 
   /** Reads results, by their tasks. */
   @FunctionalInterface
@@ -42,7 +37,7 @@ public final class StageRunner {
 
   final LocalFiles files;
   final Results results;
-  private final Optional<ResultStore> store;
+  final Optional<ResultStore> store;
   private final LiveTasks live = new LiveTasks();
   private final Map<Long, Backlog.Pace> paces = new HashMap<>();
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
@@ -56,12 +51,6 @@ public final class StageRunner {
     results = new Results(files);
     store = files.environment().map(each -> new ResultStore(each, files, results));
     files.beforeClosing(live::stopAll);
-    kinds.put(
-        Stage.COPYING,
-        (_, _) ->
-            _ -> {
-              throw new IllegalStateException("a given result cannot be computed");
-            });
   }
 
   /** Says how to make the work of a kind of stage, from its command and for this machine. */
@@ -85,12 +74,6 @@ public final class StageRunner {
         List<Command.Begun> begun = live.survey(worker);
         yield reporting(new Command.Report(results.holdings(worker), kept, List.of(), begun));
       }
-      case Command.Refresh(long stage) ->
-          reporting(
-              Command.Report.of(
-                  results.holdings(worker).stream()
-                      .filter(each -> each.stage() == stage)
-                      .toList()));
       case Command.Keep(List<Command.Decision> kept, byte[] then) -> {
         kept.forEach(each -> decisions.put(each.key(), each.value()));
         yield step(placement, worker, then, own);
@@ -130,21 +113,6 @@ public final class StageRunner {
         yield reporting(Command.Report.EMPTY);
       }
     };
-  }
-
-  /**
-   * Makes a result outside any task, on a worker with so much heap, unless there is one already.
-   * The driver learns of it from {@link Stages#refresh}, or in the next epoch.
-   */
-  public void put(long stage, int task, long heapBytes, Content content) throws IOException {
-    LocalFile file = results.takeFile(stage, heapBytes);
-    try {
-      Result.Writer writer = new Result.Writer(task, file, results::hasFile);
-      content.writeTo(writer);
-      results.putIfAbsent(stage, task, writer.finish(new byte[0], 0));
-    } finally {
-      results.giveBack(stage, file);
-    }
   }
 
   /** Writes a result that this worker holds, in a form that only the same build reads. */

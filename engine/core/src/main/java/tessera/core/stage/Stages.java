@@ -141,24 +141,6 @@ public final class Stages {
     foreseen.add(stage);
   }
 
-  /** Learns which results workers have {@linkplain StageRunner#put put}, and has those stored. */
-  public void refresh(Stage stage) {
-    holdings.addAll(run(new Command.Refresh(stage.identity()), Map.of()).holdings());
-    run(_ -> {}, stage);
-  }
-
-  /** Whether this epoch has had to list the store, or knows it to be empty. */
-  public boolean knowsStore() {
-    return stored.isListed();
-  }
-
-  /** The results that are nowhere, but would be stored if a worker had them. */
-  public int[] wantedForCopies(Stage stage) {
-    return IntStream.range(0, stored.isStored(stage) ? stage.tasks() : 0)
-        .filter(task -> holdings.of(stage, task).isEmpty() && !stored.has(stage, task))
-        .toArray();
-  }
-
   /**
    * Makes all results exist, and returns what each task's {@link Work} returned. Call it within a
    * {@linkplain #decide decision}, or a later epoch runs lost tasks only for their summaries.

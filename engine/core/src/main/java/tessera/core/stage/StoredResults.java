@@ -74,16 +74,6 @@ final class StoredResults {
         .findFirst();
   }
 
-  /** Whether this epoch knows what the store holds, so that asking takes no step. */
-  boolean isListed() {
-    return listed;
-  }
-
-  /** Whether a result is in the store, or on its way there. */
-  boolean has(Stage stage, int task) {
-    return uploaded.contains(new Key(stage.identity(), task)) || find(stage, task).isPresent();
-  }
-
   /** Adds to the holdings those that could be read. */
   void download(Map<Integer, List<Name>> byWorker) {
     steps.doing("reading from the store");
@@ -128,7 +118,7 @@ final class StoredResults {
     }
   }
 
-  boolean isStored(Stage stage) {
+  private boolean isStored(Stage stage) {
     return stage.storing != Stage.Storing.NEVER && stage.canBeCopied && steps.store().isPresent();
   }
 

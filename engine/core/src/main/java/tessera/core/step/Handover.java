@@ -44,6 +44,13 @@ public record Handover(
         .toArray();
   }
 
+  /** All that this worker is to own, ascending. */
+  public int[] owned() {
+    return IntStream.range(0, nextOwners.length)
+        .filter(each -> nextOwners[each] == worker)
+        .toArray();
+  }
+
   /** The workers from which this one takes anything. */
   public int[] givers() {
     return IntStream.concat(

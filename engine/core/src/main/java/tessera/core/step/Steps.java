@@ -19,10 +19,8 @@ public interface Steps {
    *
    * @param prefix the start of their locations, which no other table's have
    * @param mayHoldAny false if no earlier epoch can have written one
-   * @param worthWaitingFor false if workers are lost so often that the epoch may end before files
-   *     that only the store needs have been made
    */
-  record StorePlace(String prefix, boolean mayHoldAny, boolean worthWaitingFor) {}
+  record StorePlace(String prefix, boolean mayHoldAny) {}
 
   /**
    * A stretch of a load, and two bounds on how much of it earlier epochs have left done.

@@ -367,7 +367,7 @@ class StagesTest {
   private int decide(List<StageRunner> workers, long key, int proposed) throws IOException {
     Stages stages = epoch(workers);
     int decided = stages.decide("cut", key, Integer.class, () -> proposed);
-    stages.refresh(MAP);
+    stages.dropOn(new int[] {0}, MAP);
     return decided;
   }
 

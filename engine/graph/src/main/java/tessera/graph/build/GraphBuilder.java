@@ -11,8 +11,6 @@ import java.util.TreeMap;
 import java.util.function.IntPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import tessera.core.input.LocalFile;
-import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.graph.GraphInput;
 import tessera.graph.files.PartitionFiles;
@@ -30,18 +28,17 @@ import tessera.graph.rows.StoredRows;
  * <pre>
  * missing --its rows are here--&gt; in a draft --every group's keys have come--&gt; numbered
  * numbered --the draft has every reply, and its target blocks--&gt; in a group
- * missing --its files are here--&gt; in a group
+ * missing --an earlier job has kept its files--&gt; in a group
  * </pre>
  *
  * <p>The partitions that a worker is given at one time make one draft. The end of an epoch costs it
  * only the keys and replies that were on their way, and it stays as long as a group would.
+ *
+ * <p>Ahead of a move, drafts are made and files are read {@linkplain LocalGraph#besideRounds beside
+ * the rounds}. Rounds read only the {@link LocalGraph}, to which nothing is added before the next
+ * epoch. That keeps whatever suits the owners that it has, even if they are not the planned ones.
  */
 public final class GraphBuilder {
-  /** Takes a group of one partition, which is valid only during the call. */
-  @FunctionalInterface
-  public interface Taker {
-    void take(PartitionGroup single, TaskThread thread) throws IOException;
-  }
 
   final GraphInput input;
   final LocalGraph graph;
@@ -67,49 +64,60 @@ public final class GraphBuilder {
     return files;
   }
 
-  /** Reads the files of missing partitions. They are no part of the graph until {@link #settle}. */
+  /** Reads the files of missing partitions. */
   public void adopt(
       int[] partitions, PartitionFiles.Source source, boolean hasWeights, TaskThreads threads)
       throws IOException {
     if (partitions.length > 0) {
       adopted.addAll(new GroupReader(this, source, hasWeights).read(partitions, loading(threads)));
     }
-  }
-
-  /** Takes in what was adopted. No round may be running. */
-  public void settle() {
-    if (!adopted.isEmpty()) {
-      List<PartitionGroup> added = List.copyOf(adopted);
-      adopted.clear();
-      graph.add(added);
+    if (!graph.isBesideRounds()) {
+      settle();
     }
-  }
-
-  /** Makes a group of each member of some complete ones. It may run beside rounds. */
-  public void split(List<PartitionGroup> groups, TaskThreads all, Taker taker) throws IOException {
-    TaskThreads threads = loading(all);
-    try (LocalFile temporary = graph.files().create(graph.unusedBytes() / 4)) {
-      List<PartitionGroup> singles =
-          regrouping(GroupFiles.allIn(temporary), threads).split(groups, threads);
-      threads.forEach(singles.size(), (thread, item) -> taker.take(singles.get(item), thread));
-    }
-  }
-
-  /** The partitions of complete groups that {@link #keepOnly} would drop. */
-  public BitSet droppedKeeping(IntPredicate kept) {
-    BitSet dropped = new BitSet();
-    for (PartitionGroup group : graph.groups()) {
-      boolean stays = group.keeping(kept).isWorthKeeping();
-      group
-          .members()
-          .forEach(each -> dropped.set(each.partition(), !stays || !kept.test(each.partition())));
-    }
-    return dropped;
   }
 
   /** Every epoch begins with this. It deletes what is not worth keeping without the others. */
   public void keepOnly(IntPredicate partitions) {
     graph.keepOnly(partitions);
+    keepUnfinished(each -> partitions.test(each) && !graph.holds(each));
+    settle();
+  }
+
+  /** Those of these partitions that are in no group or draft. */
+  public int[] missing(int[] partitions) {
+    return Arrays.stream(partitions)
+        .filter(each -> !graph.holds(each) && !isUnfinished(each))
+        .toArray();
+  }
+
+  /**
+   * What would be missing in an epoch in which the worker owned these ascending partitions. It
+   * gives up what it has begun for other plans, and may run beside rounds.
+   */
+  public int[] missingOnceItOwns(int[] partitions) {
+    IntPredicate owned = each -> Arrays.binarySearch(partitions, each) >= 0;
+    BitSet staying = new BitSet();
+    graph.groups().stream()
+        .map(group -> group.keeping(owned))
+        .filter(PartitionGroup::isWorthKeeping)
+        .forEach(group -> group.members().forEach(each -> staying.set(each.partition())));
+    keepUnfinished(each -> owned.test(each) && !staying.get(each));
+    return Arrays.stream(partitions)
+        .filter(each -> !staying.get(each) && !isUnfinished(each))
+        .toArray();
+  }
+
+  private boolean isUnfinished(int partition) {
+    return drafts.stream().anyMatch(draft -> draft.owned.get(partition))
+        || adopted.stream()
+            .flatMap(group -> group.members().stream())
+            .anyMatch(each -> each.partition() == partition);
+  }
+
+  private void keepUnfinished(IntPredicate partitions) {
+    adopted.replaceAll(group -> group.keeping(partitions));
+    adopted.stream().filter(each -> !each.isWorthKeeping()).forEach(each -> each.files().close());
+    adopted.removeIf(each -> !each.isWorthKeeping());
     for (Iterator<GroupBuilder> each = drafts.iterator(); each.hasNext(); ) {
       GroupBuilder draft = each.next();
       if (!draft.keepOnly(partitions)) {
@@ -119,24 +127,20 @@ public final class GraphBuilder {
     }
   }
 
-  /** Those of these partitions that are in no group or draft. */
-  public int[] missing(int[] partitions) {
-    return Arrays.stream(partitions)
-        .filter(each -> !graph.holds(each) && drafts.stream().noneMatch(d -> d.owned.get(each)))
-        .filter(
-            each ->
-                adopted.stream()
-                    .allMatch(group -> group.keeping(p -> p == each).members().isEmpty()))
-        .toArray();
+  private void settle() {
+    if (!adopted.isEmpty()) {
+      List<PartitionGroup> added = List.copyOf(adopted);
+      adopted.clear();
+      graph.add(added);
+    }
   }
 
   /** Finishes the earlier drafts as far as their keys, and makes one of these ascending rows. */
   public void draft(List<StoredRows> added, boolean hasWeights, TaskThreads all)
       throws IOException {
-    long heapBytes = graph.budget().heapBytes();
     TaskThreads threads = loading(all);
     if (!added.isEmpty()) {
-      BlockSizes bounded = sizes.within(heapBytes / 4 / threads.count());
+      BlockSizes bounded = sizes.within(graph.sortingBytes() / threads.count());
       drafts.add(new GroupBuilder(input, hasWeights, bounded, graph, added));
     }
     for (int i = 0; i < drafts.size(); i++) {
@@ -187,7 +191,7 @@ public final class GraphBuilder {
   }
 
   private TaskThreads loading(TaskThreads all) {
-    return all.atMost(MemoryBudget.loadingThreads(graph.budget().heapBytes()));
+    return all.atMost(MemoryBudget.loadingThreads(4 * graph.sortingBytes()));
   }
 
   private static long[] common(long[] ascending, long[] other) {

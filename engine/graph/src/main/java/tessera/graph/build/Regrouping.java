@@ -25,12 +25,11 @@ import tessera.graph.layout.Mirror;
 import tessera.graph.layout.PartitionGroup;
 import tessera.graph.layout.ReadBuffers;
 import tessera.graph.layout.Route;
-import tessera.graph.layout.RoutingTable;
 import tessera.graph.layout.SourceBlock;
 import tessera.graph.layout.TargetBlock;
 
 /**
- * Makes other groups of the members of complete ones, which it leaves as they are. Vertices and
+ * Makes one group of the members of complete ones, which it leaves as they are. Vertices and
  * internal edges stay in their blocks. External edges are read from a few target blocks at a time,
  * and written to new ones. Those blocks say which keys are sinks, so no other worker is asked.
  */
@@ -38,15 +37,9 @@ final class Regrouping {
   /** The place of a tile or hub whose partition is not wanted. */
   private static final long NOWHERE = -1;
 
-  /** So few edges are split at once that several such batches can be joined at once. */
-  private static final int SPLITS_PER_JOIN = 3;
-
-  /** A new group. */
-  private record NewGroup(List<EdgePartition> members, ExternalDraft external) {}
-
   /**
-   * An old group's external edges. A <em>place</em> is the number of a new group times 2^32, plus a
-   * handle there (see {@link TargetBuckets}).
+   * An old group's external edges. A <em>place</em> is a handle in the new group (see {@link
+   * TargetBuckets}).
    */
   private record OldGroup(
       Map<Integer, List<KeyBlock>> keysByRoute, long[] placesOfTiles, long[] placesOfHubs) {
@@ -61,7 +54,8 @@ final class Regrouping {
   private final BlockSizes sizes;
   private final Ranges ranges;
   private final GroupFiles files;
-  private final List<NewGroup> groups = new ArrayList<>();
+  private final List<EdgePartition> members = new ArrayList<>();
+  private final ExternalDraft into;
   private final List<OldBlock> blocks = new ArrayList<>();
 
   /** For one call, whose new blocks go to these files. */
@@ -70,21 +64,16 @@ final class Regrouping {
     this.sizes = sizes;
     this.ranges = ranges;
     this.files = files;
-  }
-
-  /** A group for each member. Those have no routing tables, which would soon be out of date. */
-  List<PartitionGroup> split(List<PartitionGroup> from, TaskThreads threads) throws IOException {
-    from.forEach(each -> place(each, /* apart= */ true));
-    return build(sizes.sortedEdges() / SPLITS_PER_JOIN, threads);
+    into = new ExternalDraft(sizes, ranges, () -> files);
   }
 
   /** One group of all members. */
   PartitionGroup join(List<PartitionGroup> from, TaskThreads threads) throws IOException {
-    from.forEach(each -> place(each, /* apart= */ false));
-    return build(sizes.sortedEdges(), threads).getFirst();
+    from.forEach(this::place);
+    return build(threads);
   }
 
-  private void place(PartitionGroup group, boolean apart) {
+  private void place(PartitionGroup group) {
     ExternalEdges edges = group.external();
     OldGroup old =
         new OldGroup(
@@ -95,20 +84,13 @@ final class Regrouping {
     Arrays.fill(old.placesOfHubs, NOWHERE);
     edges.targetBlocks().forEach(block -> blocks.add(new OldBlock(old, block)));
     for (EdgePartition member : group.members()) {
-      if (apart || groups.isEmpty()) {
-        groups.add(new NewGroup(new ArrayList<>(), new ExternalDraft(sizes, ranges, () -> files)));
-      }
-      NewGroup into = groups.getLast();
       double share = (double) member.edges() / (double) Math.max(1, group.edges());
       edges
           .popular()
-          .forEach(
-              each ->
-                  into.external.addPopular(each.id(), Math.round(share * (double) each.edges())));
-      int firstPopular = into.external.popularRoutes.size();
-      popularRoutesOf(member, edges)
-          .forEach(routes -> into.external.popularRoutes.add(copy(routes, old)));
-      into.members.add(
+          .forEach(each -> into.addPopular(each.id(), Math.round(share * (double) each.edges())));
+      int firstPopular = into.popularRoutes.size();
+      popularRoutesOf(member, edges).forEach(routes -> into.popularRoutes.add(copy(routes, old)));
+      members.add(
           new EdgePartition(
               member.partition(),
               member.edges(),
@@ -122,22 +104,21 @@ final class Regrouping {
                               each.internal()))
                   .toList(),
               member.adjacency(),
-              apart ? new RoutingTable() : member.routing()));
+              member.routing()));
     }
   }
 
-  /** In the last new group. If that has no room for the block's hubs, they are hubs no more. */
+  /** If the new group has no room for the block's hubs, they are hubs no more. */
   private SourceBlock place(SourceBlock block, OldGroup old, int firstPopular) {
-    ExternalDraft into = groups.getLast().external;
-    long group = (long) (groups.size() - 1) << Integer.SIZE;
+
     int tile = into.tiles.getAndIncrement();
-    old.placesOfTiles[block.tile()] = group + TargetBuckets.handle(sizes.hubBlocks() + tile, 0);
+    old.placesOfTiles[block.tile()] = TargetBuckets.handle(sizes.hubBlocks() + tile, 0);
     char[] hubs = block.hubSlots();
     boolean fit = into.hubs.get() + hubs.length <= sizes.hubBlocks() * sizes.blockVertices();
     int firstHub = into.hubs.getAndAdd(fit ? hubs.length : 0);
     for (int i = 0; i < hubs.length; i++) {
       old.placesOfHubs[block.firstHub() + i] =
-          fit ? group + into.handleOfHub(firstHub + i) : old.placesOfTiles[block.tile()] + hubs[i];
+          fit ? into.handleOfHub(firstHub + i) : old.placesOfTiles[block.tile()] + hubs[i];
     }
     return new SourceBlock(
         tile,
@@ -166,12 +147,12 @@ final class Regrouping {
         .toList();
   }
 
-  /** Gives the last new group the keys of a single value, and returns its routes there. */
+  /** Gives the new group the keys of a single value, and returns its routes there. */
   private List<Route> copy(List<Route> routes, OldGroup old) {
     if (routes.isEmpty()) {
       return routes;
     }
-    ExternalDraft into = groups.getLast().external;
+
     int number = into.routes.getAndIncrement();
     for (KeyBlock keys : old.keysOf(routes.getFirst())) {
       long[] ids = new long[keys.ids().count()];
@@ -181,33 +162,23 @@ final class Regrouping {
     return Route.forSingleValue(number, routes.stream().mapToInt(Route::partition).distinct());
   }
 
-  private List<PartitionGroup> build(int batchEdges, TaskThreads threads) throws IOException {
-    List<List<OldBlock>> batches = batches(batchEdges);
+  private PartitionGroup build(TaskThreads threads) throws IOException {
+    List<List<OldBlock>> batches = batches(sizes.sortedEdges());
     Map<Integer, Mover> movers = new ConcurrentHashMap<>();
     threads.forEach(
         batches.size(),
         (thread, item) ->
             movers.computeIfAbsent(thread.index(), _ -> new Mover()).move(item, batches.get(item)));
     if (!input.use().sendsAlong() && !input.undirected()) {
-      List<FollowedKeys> finders =
-          groups.stream()
-              .flatMap(
-                  group ->
-                      group.members.stream().map(each -> new FollowedKeys(each, group.external)))
-              .toList();
-      threads.forEach(finders.size(), (thread, item) -> finders.get(item).find(thread));
+      threads.forEach(
+          members.size(), (thread, item) -> new FollowedKeys(members.get(item)).find(thread));
     }
-    return groups.stream()
-        .map(
-            group ->
-                new PartitionGroup(
-                    group.external.identity(
-                        group.members.stream().mapToLong(EdgePartition::partition)),
-                    group.members,
-                    group.members.stream().mapToLong(EdgePartition::edges).sum(),
-                    group.external.complete(),
-                    files))
-        .toList();
+    return new PartitionGroup(
+        into.identity(members.stream().mapToLong(EdgePartition::partition)),
+        members,
+        members.stream().mapToLong(EdgePartition::edges).sum(),
+        into.complete(),
+        files);
   }
 
   /** The keys of a batch are near each other, and are all sinks or all sources. */
@@ -248,27 +219,18 @@ final class Regrouping {
     private long[] targets = {};
     private double[] weights = {};
 
-    /** Their numbers, in the order of their new groups. */
-    private int[] order = {};
-
     void move(int number, List<OldBlock> batch) {
       int most = batch.stream().mapToInt(each -> each.block.edges()).sum();
       if (places.length < most) {
         places = new long[most + most / 8];
         targets = new long[places.length];
         weights = new double[weighted ? places.length : 0];
-        order = new int[places.length];
       }
       count = 0;
       batch.forEach(each -> read(each.group, each.block));
-      int[] ends = sortByGroup();
-      for (int group = 0, from = 0; group < groups.size(); from = ends[group++]) {
-        if (from < ends[group]) {
-          ExternalDraft into = groups.get(group).external;
-          into.targetBlocks.put(
-              number,
-              builder.buildAlike(edges(from, ends[group]), batch.getFirst().block.toSinks(), into));
-        }
+      if (count > 0) {
+        into.targetBlocks.put(
+            number, builder.buildAlike(edges(), batch.getFirst().block.toSinks(), into));
       }
     }
 
@@ -318,38 +280,23 @@ final class Regrouping {
       count += place == NOWHERE ? 0 : 1;
     }
 
-    /** Returns where each group's edges end. */
-    private int[] sortByGroup() {
-      int[] next = new int[groups.size() + 1];
-      for (int edge = 0; edge < count; edge++) {
-        next[(int) (places[edge] >>> Integer.SIZE) + 1]++;
-      }
-      for (int group = 1; group < next.length; group++) {
-        next[group] += next[group - 1];
-      }
-      for (int edge = 0; edge < count; edge++) {
-        order[next[(int) (places[edge] >>> Integer.SIZE)]++] = edge;
-      }
-      return next;
-    }
-
-    private TargetBlockBuilder.Edges edges(int from, int to) {
+    private TargetBlockBuilder.Edges edges() {
       long least = -1;
       long most = 0;
-      for (int at = from; at < to; at++) {
-        least = Bits.minUnsigned(least, targets[order[at]]);
-        most = Bits.maxUnsigned(most, targets[order[at]]);
+      for (int at = 0; at < count; at++) {
+        least = Bits.minUnsigned(least, targets[at]);
+        most = Bits.maxUnsigned(most, targets[at]);
       }
       return new TargetBlockBuilder.Edges(
-          to - from,
+          count,
           least,
           most,
           (handles, ids, factors, _) -> {
-            for (int at = from; at < to; at++) {
-              handles[at - from] = (int) places[order[at]];
-              ids[at - from] = targets[order[at]];
+            for (int at = 0; at < count; at++) {
+              handles[at] = (int) places[at];
+              ids[at] = targets[at];
               if (weighted) {
-                factors[at - from] = weights[order[at]];
+                factors[at] = weights[at];
               }
             }
           });
@@ -359,13 +306,11 @@ final class Regrouping {
   /** Finds the keys of a partition whose edges are only followed, and so are in no target block. */
   private final class FollowedKeys implements Graph.EdgeVisitor {
     private final EdgePartition partition;
-    private final ExternalDraft into;
     private long[] ids = {};
     private int count;
 
-    FollowedKeys(EdgePartition partition, ExternalDraft into) {
+    FollowedKeys(EdgePartition partition) {
       this.partition = partition;
-      this.into = into;
     }
 
     void find(TaskThread thread) {

@@ -1,5 +1,6 @@
 package tessera.graph.layout;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -11,6 +12,7 @@ import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.stage.StageRunner;
 import tessera.core.table.mail.MailStorage;
+import tessera.core.task.Scope;
 import tessera.graph.Graph;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
@@ -46,6 +48,7 @@ public final class LocalGraph {
   private final List<LocalFile> nextRoundFiles = new ArrayList<>();
   private @Nullable LocalFile derivedFile;
 
+  private volatile boolean besideRounds;
   private volatile long bytes;
   private volatile List<PopularTarget> popular = List.of();
 
@@ -81,10 +84,44 @@ public final class LocalGraph {
     return files;
   }
 
+  /**
+   * Runs a part of a load while rounds may be reading the groups. Meanwhile no block leaves the
+   * heap, and the work gets only memory that the rounds have no claim to: half of it for new
+   * blocks, and a quarter each for sorting and for temporary files.
+   */
+  public void besideRounds(Scope.Body work) throws IOException {
+    besideRounds = true;
+    try {
+      work.run();
+    } finally {
+      besideRounds = false;
+    }
+  }
+
+  public boolean isBesideRounds() {
+    return besideRounds;
+  }
+
+  /** What all threads of a load may hold for sorting. */
+  public long sortingBytes() {
+    return isInUse() ? bytesBesideRounds() / 4 : heapBytes / 4;
+  }
+
   /** A file for a stage of a load, which must close it. */
   public LocalFile createTemporaryFile() {
-    return files.createTemporary(
-        MemoryBudget.temporaryBytes(heapBytes, bytes + results.heapBytes()));
+    long usual = MemoryBudget.temporaryBytes(heapBytes, bytes + results.heapBytes());
+    return files.createTemporary(isInUse() ? Math.min(usual, bytesBesideRounds() / 4) : usual);
+  }
+
+  private boolean isInUse() {
+    return besideRounds && !groups.isEmpty();
+  }
+
+  /** A round may hold two values of each source. If nothing is left, a little of the reserve. */
+  private long bytesBesideRounds() {
+    MemoryBudget budget = budget();
+    long ofRounds = 2L * Long.BYTES * budget.sources() + budget.binBytes();
+    return Math.max(heapBytes / 16, unusedBytes() - ofRounds);
   }
 
   /** An empty partition's edges, to be appended to the file. */
@@ -198,10 +235,14 @@ public final class LocalGraph {
 
   /**
    * Moves blocks from the heap to the disk as the budget demands, given so many more sources.
-   * Returns how many bytes of new blocks may then stay on the heap.
+   * Returns how many bytes of new blocks may then stay on the heap. {@link #besideRounds} it moves
+   * none.
    */
   public long makeRoom(long newSources) {
     long left = budget(newSources).layoutBytes();
+    if (isInUse()) {
+      return Math.clamp(left - residentBytes(), 0, bytesBesideRounds() / 2);
+    }
     for (int priority = 0; priority < 3; priority++) {
       for (PartitionGroup group : groups) {
         LocalFile file = group.files().all().get(priority);

@@ -2,9 +2,7 @@ package tessera.graph.load;
 
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,7 +10,6 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +17,6 @@ import tessera.api.Row;
 import tessera.core.input.LocalFiles;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
-import tessera.core.stage.Result;
 import tessera.core.stage.ResultCopies;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
@@ -78,7 +74,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   private Supplier<Optional<Partitioning>> fixedRanges = Optional::empty;
   private Optional<VertexFunction> hosts = Optional.empty();
   private volatile @Nullable GraphBuilder builder;
-  private volatile @Nullable LaidOutResults laidOut;
+
   private volatile Optional<PartitionFiles.Source> outsideFiles = Optional.empty();
   private volatile boolean hasWeights;
   private volatile GraphInput form;
@@ -88,8 +84,6 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   /** Whether this epoch's load has brought the owners their rows. */
   private volatile boolean drafting;
-
-  private volatile long builtStage;
 
   private volatile Row.Type idType = Row.Type.UINT64;
   private final Map<Integer, StoredRows> rowsToSave = new ConcurrentHashMap<>();
@@ -216,10 +210,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   public Step step(Placement placement, int worker, byte[] common, byte[] own) throws IOException {
     partitions = placement.partitions();
     rank = worker;
-    if (settled) {
-      settled = false;
-      adoption.forgetMoves();
-    }
+    settled = false;
     int[] owned = placement.partitionsOf(worker);
     return switch (Wire.decode(Command.class, common)) {
       case Command.OfStages(byte[] command) -> {
@@ -232,24 +223,18 @@ public final class GraphTable implements KernelInput, KeyRanges {
         drafting = false;
         idType = survey.idType();
         hasWeights = survey.hasWeights() && form.weighted();
-        GraphBuilder held = under(survey.partitioning(), placement.machines().get(worker));
-        held.settle();
-        IntPredicate kept = partition -> placement.ownerOf(partition) == worker;
-        yield new BuildStep(
-            Loader.WRITING_FILES,
-            owned,
-            threads -> {
-              writeFiles(held.droppedKeeping(kept)::get, threads);
-              held.keepOnly(kept);
-            });
+        under(survey.partitioning(), placement.machines().get(worker))
+            .keepOnly(partition -> placement.ownerOf(partition) == worker);
+        yield new BuildStep(owned, _ -> {});
       }
-      case Command.Draft(long built) ->
-          new BuildStep(Loader.LAYING_OUT, owned, threads -> draft(built, owned, threads));
-      case Command.WriteFiles(int[] wanted) ->
+      case Command.Draft(Optional<Long> built) ->
           new BuildStep(
-              Loader.WRITING_FILES,
               owned,
-              threads -> writeFiles(each -> Arrays.binarySearch(wanted, each) >= 0, threads));
+              threads -> {
+                adoption.rowsStage = built.or(() -> adoption.rowsStage);
+                drafting = true;
+                layOut(builder().missing(owned), threads);
+              });
       case Command.ExchangeKeys(KeyExchange.Command command) -> {
         exchange = new KeyExchange(builder(), placement, worker, command);
         yield exchange.keys();
@@ -271,33 +256,20 @@ public final class GraphTable implements KernelInput, KeyRanges {
   public boolean prepare(
       Handover handover, BiPredicate<ResultCopies.Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
-    boolean complete = handover.loaded() && settled;
-
-    if (complete) {
-      IntPredicate kept = each -> handover.nextOwners()[each] == handover.worker();
-      BitSet dropped = builder().droppedKeeping(kept);
-      // Files may take longer to write than this worker has left, so rows will do then.
-      boolean urgent = handover.isLeaving(handover.worker());
-      writeFiles(each -> dropped.get(each) && !(urgent && holdsResultOf(each)), threads);
-    } else if (handover.isSpare()) {
+    if (handover.isSpare() && !(handover.loaded() && settled)) {
       // What is built already must not stay without a copy while the lost part is made again.
       adoption.fetch(handover, usedByRounds, threads);
       adoption.await(() -> drafting || settled, threads);
     }
     adoption.fetch(handover, usedByRounds, threads);
-    int[] adopted = handover.adopted();
-    if (handover.isSpare()
-        && builder != null
-        && handover.placement().partitionsOf(handover.worker()).length == 0) {
-      runner.readBesideSteps(builtStage, adopted, rows -> warmUp(rows, threads));
+    if (handover.isSpare() || !handover.loaded() || !settled) {
+      return true;
     }
-    if (!Arrays.stream(adopted).allMatch(this::holdsResultOf)) {
+    int[] lacking = builder().missingOnceItOwns(handover.owned());
+    if (!canLayOut(lacking)) {
       return false;
     }
-    // Adopting may move other groups to the disk, so it must not run beside their rounds.
-    if (complete && !handover.isSpare() && local().groups().isEmpty()) {
-      adoptResults(adopted, threads);
-    }
+    local().besideRounds(() -> layOut(lacking, threads));
     return true;
   }
 
@@ -405,82 +377,44 @@ public final class GraphTable implements KernelInput, KeyRanges {
       return held;
     }
     builder = null;
-    adoption.byPartition.clear();
+    adoption.rowsStage = Optional.empty();
     if (held != null) {
       held.keepOnly(_ -> false);
     }
-    held = newBuilder(partitioning, machine.heapBytes());
-    LaidOutResults results = new LaidOutResults(runner, held, partitions);
-    adoption.byPartition.add(results.stage);
-    adoption.filesStage = results.stage;
-    laidOut = results;
-    builder = held;
-    return held;
-  }
 
-  private GraphBuilder newBuilder(Partitioning partitioning, long heapBytes) {
     LocalGraph graph =
         new LocalGraph(
             partitioning,
             partitions,
             files,
             runner,
-            heapBytes,
+            machine.heapBytes(),
             handle.reservation(),
             tableBytesPerVertex);
-    return new GraphBuilder(form, sizes, graph);
+    held = new GraphBuilder(form, sizes, graph);
+    builder = held;
+    return held;
   }
 
-  /** Drafts some of the partitions whose rows are here, only so that the code gets compiled. */
-  private void warmUp(Map<Integer, Result> spares, TaskThreads threads) throws IOException {
-    List<StoredRows> rows = new ArrayList<>();
-    spares.forEach((each, result) -> rows.add(new StoredRows(each, result, input.weighted())));
-    GraphBuilder scratch = newBuilder(local().partitioning(), local().budget().heapBytes());
-    try {
-      scratch.draft(rows.stream().limit(threads.count()).toList(), hasWeights, threads);
-    } finally {
-      scratch.keepOnly(_ -> false);
-    }
+  private boolean canLayOut(int[] wanted) {
+    return outsideFiles.isPresent()
+        || Arrays.stream(wanted).allMatch(each -> adoption.rowsOf(each).isPresent());
   }
 
-  /** Whether a partition's rows or files are here. */
-  private boolean holdsResultOf(int partition) {
-    return adoption.byPartition.stream()
-        .anyMatch(stage -> runner.result(stage, partition).isPresent());
-  }
-
-  private void writeFiles(IntPredicate wanted, TaskThreads threads) throws IOException {
-    if (!Loader.keepsRows(input)) {
-      Objects.requireNonNull(laidOut).write(wanted, threads);
-    }
-  }
-
-  /** Adopts those of the partitions that are missing, and whose files are results here. */
-  private void adoptResults(int[] wanted, TaskThreads threads) throws IOException {
-    LaidOutResults results = Objects.requireNonNull(laidOut);
-    int[] here = Arrays.stream(builder().missing(wanted)).filter(results::has).toArray();
-    builder().adopt(here, results, hasWeights, threads);
-  }
-
-  private void draft(long built, int[] owned, TaskThreads threads) throws IOException {
-    adoptResults(owned, threads);
+  /** Goes on with the drafts, and adds these partitions: from their files, or else their rows. */
+  private void layOut(int[] missing, TaskThreads threads) throws IOException {
     if (outsideFiles.isPresent()) {
-      builder().adopt(builder().missing(owned), outsideFiles.orElseThrow(), hasWeights, threads);
+      builder().adopt(missing, outsideFiles.orElseThrow(), hasWeights, threads);
+      return;
     }
-    builder().settle();
     List<StoredRows> added =
-        Arrays.stream(builder().missing(owned))
+        Arrays.stream(missing)
             .mapToObj(
-                each ->
-                    new StoredRows(
-                        each, runner.result(built, each).orElseThrow(), input.weighted()))
+                each -> new StoredRows(each, adoption.rowsOf(each).orElseThrow(), input.weighted()))
             .toList();
     if (Loader.keepsRows(input)) {
       added.forEach(rows -> rowsToSave.put(rows.partition(), rows));
     }
-    adoption.byPartition.add(built);
-    builtStage = built;
-    drafting = true;
     builder().draft(added, hasWeights, threads);
   }
 
@@ -491,12 +425,12 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
   /** A step that sends nothing, and reports an inventory. */
   private final class BuildStep implements Step {
-    private final String activity;
+
     private final int[] owned;
     private final Building work;
 
-    BuildStep(String activity, int[] owned, Building work) {
-      this.activity = activity;
+    BuildStep(int[] owned, Building work) {
+
       this.owned = owned;
       this.work = work;
     }
@@ -518,7 +452,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
 
     @Override
     public Optional<Activity> activity() {
-      return Optional.of(Activity.of(activity));
+      return Optional.of(Activity.of(Loader.LAYING_OUT));
     }
   }
 }

@@ -1,14 +1,13 @@
 package tessera.graph.load;
 
+import java.util.BitSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.Row;
@@ -45,7 +44,8 @@ import tessera.protocol.Wire;
  * steps, on the owners    the layout is drafted, keys are exchanged, and replies complete it
  * </pre>
  *
- * <p>A partition that has files, on any worker or in the store, needs only the exchange of keys.
+ * <p>A partition's rows stay on its owner, and go to the job's store. Any later owner starts from
+ * them.
  *
  * <p>{@link PartitionStages} has the tasks, and {@link GraphTable#step} shows which class carries
  * out each {@link Command}.
@@ -58,12 +58,9 @@ final class Loader {
   /** What users are told of the steps that follow the tasks. */
   static final String LAYING_OUT = "laying out edges";
 
-  static final String WRITING_FILES = "writing partitions";
-
   // The sections of a load that are not tasks.
   private static final int DRAFTING = 0;
   private static final int EXCHANGING = 1;
-  private static final int WRITING = 2;
 
   /** The name, among a load's counts, of the number of vertices. */
   private static final String VERTICES = "vertices";
@@ -118,8 +115,6 @@ final class Loader {
   /** Those that the last partitions are built from, if this epoch has needed to know. */
   private List<RowStage> finalRows = List.of();
 
-  private boolean isFirstLoad;
-
   Loader(
       Graph.Reservation reservation,
       GraphInput input,
@@ -137,7 +132,7 @@ final class Loader {
   }
 
   InputTable.Loaded load(Optional<Partitioning> fixedRanges) throws IOException {
-    isFirstLoad = true;
+
     RowSource.Scanned scanned = source.scan(stages);
     double[] speeds = Shares.trusted(scanned.speeds());
     List<RowStage> rows = scanned.rows();
@@ -204,7 +199,7 @@ final class Loader {
     return recorded;
   }
 
-  /** Whether the layout holds no edges, so that rows are kept and moved in place of files. */
+  /** Whether the layout holds no edges, so that kernels may read the rows. */
   static boolean keepsRows(GraphInput input) {
     return !input.use().sendsAlong() && !input.use().follows();
   }
@@ -379,14 +374,11 @@ final class Loader {
   }
 
   private Stage built(Partitioning partitioning) {
-    Stage built = PartitionStages.build(finalRows, partitioning, placement.partitions());
-    return keepsRows(input) ? built.stored() : built;
+    return PartitionStages.build(finalRows, partitioning, placement.partitions()).stored();
   }
 
   /** Gives the owners all that they lack. */
   private Inventory finish(Layout layout, Map<String, Long> counts, Rows rows) throws IOException {
-    Stage files = LaidOutResults.stageOf(layout.partitioning, placement.partitions());
-    stages.use(files);
     Command survey =
         new Command.Survey(layout.partitioning, layout.hasWeights, ReadSummary.idTypeIn(counts));
     Inventory held = run(survey);
@@ -395,92 +387,56 @@ final class Loader {
     if (!held.isComplete()) {
       steps.onOwners();
       if (held.missing().length > 0) {
-        // The survey may have written files, but not in the first epoch of a first load.
-        if (stages.isResumed() || finalRows.isEmpty()) {
-          stages.refresh(files);
-        }
-        fetch(held.missing(), files, layout.partitioning, rows);
+        finalRows = rows.get();
+        fetch(held.missing(), layout.partitioning);
       }
       steps.doing(LAYING_OUT);
-      beginning(DRAFTING, files, heldShare);
-      held = run(new Command.Draft(built(layout.partitioning).identity()));
+      beginning(DRAFTING, layout.partitioning, heldShare);
+      Optional<Long> built =
+          finalRows.isEmpty()
+              ? Optional.empty()
+              : Optional.of(built(layout.partitioning).identity());
+      held = run(new Command.Draft(built));
     }
     if (!held.isComplete()) {
-      beginning(EXCHANGING, files, heldShare);
+      beginning(EXCHANGING, layout.partitioning, heldShare);
       steps.run(encode(new Command.ExchangeKeys(held.exchange())), Map.of());
       held = run(new Command.ReplyToKeys());
     }
-    Stage built = built(layout.partitioning);
-    // The rows stand in for files that there is no time to write: after a notice, or between
-    // deaths.
-    boolean storesFiles =
-        !keepsRows(input) && steps.store().filter(Steps.StorePlace::worthWaitingFor).isPresent();
-    if (storesFiles) {
-      stages.drop(built);
-    } else if (!keepsRows(input)) {
-      stages.dropOn(held.shortOfDisk(), built);
-    }
-    if ((storesFiles && storeFiles(files)) || held.shortOfDisk().length > 0) {
-      makeRoom(survey, keepsRows(input) ? built : files, storesFiles);
+    if (held.shortOfDisk().length > 0 && !finalRows.isEmpty()) {
+      makeRoom(survey, held.shortOfDisk(), built(layout.partitioning));
     }
     return held;
   }
 
-  private void beginning(int section, Stage files, double keptShare) {
-    List<Long> parts = List.of(Stage.hash(files.identity(), section));
-    steps.beginning(new Steps.Section(parts, Long.MAX_VALUE, keptShare));
+  private void beginning(int section, Partitioning partitioning, double keptShare) {
+    long part = Stage.hash(section, Wire.encode(Partitioning.class, partitioning));
+    steps.beginning(new Steps.Section(List.of(part), Long.MAX_VALUE, keptShare));
   }
 
-  /** Brings each missing partition's files to its owner, or else its rows. */
-  private void fetch(int[] partitions, Stage files, Partitioning partitioning, Rows rows)
-      throws IOException {
-    BitSet missing = new BitSet();
-    Arrays.stream(partitions).forEach(missing::set);
-    IntUnaryOperator owners = each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY;
-    stages.place(files, owners);
-    int[] holders = stages.holders(files);
-    Arrays.stream(partitions)
-        .filter(each -> holders[each] != Stages.NOBODY)
-        .forEach(missing::clear);
-
-    finalRows = missing.isEmpty() ? finalRows : rows.get();
+  /** Brings the rows of some partitions to their owners, unless they have files. */
+  private void fetch(int[] partitions, Partitioning partitioning) {
+BitSet missing = new BitSet();
+Arrays.stream(partitions).forEach(missing::set);
     if (!finalRows.isEmpty()) {
-      stages.place(built(partitioning), owners);
+      stages.place(
+          built(partitioning),
+          each ->
+              missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY);
     }
-  }
-
-  /** Has the files written that the job's store lacks. Says whether there were any. */
-  private boolean storeFiles(Stage files) {
-    // An epoch that has needed nothing from the store must not wait for it.
-    boolean looks = isFirstLoad || stages.knowsStore();
-    int[] wanted = looks ? stages.wantedForCopies(files) : new int[0];
-    if (wanted.length > 0) {
-      steps.doing(WRITING_FILES);
-      beginning(WRITING, files, 1 - (double) wanted.length / placement.partitions());
-      run(new Command.WriteFiles(wanted));
-      stages.refresh(files);
-    }
-
-    return wanted.length > 0;
   }
 
   /** On the disks that are short. Partitions go first, since a death has lost rows read again. */
-  private void makeRoom(Command survey, Stage partitions, boolean storesFiles) {
-    int[] full = run(survey).shortOfDisk();
+  private void makeRoom(Command survey, int[] full, Stage partitions) {
     // A graph is saved from its partitions' rows, so those are no spare.
     if (input.use() != GraphInput.Use.SAVE) {
       stages.dropOn(full, partitions);
     }
-    int[] stillFull =
-        full.length == 0 || finalRows.isEmpty() ? new int[0] : run(survey).shortOfDisk();
+    int[] stillFull = run(survey).shortOfDisk();
     if (stillFull.length > 0) {
       steps.note(
           "a worker is short of disk, so it does not keep the input that it parsed; a recovery may read that again");
       stages.dropOn(stillFull, finalRows.stream().map(RowStage::stage).toArray(Stage[]::new));
-      // There may now be room for files on their way to the store.
-      if (storesFiles && storeFiles(partitions)) {
-        stages.dropOn(full, partitions);
-      }
     }
   }
 
@@ -502,7 +458,7 @@ final class Loader {
     return Wire.encode(Command.class, command);
   }
 
-  /** What every worker is told about a step of loading. The last four report an inventory. */
+  /** What every worker is told about a step of loading. The last three report an inventory. */
   sealed interface Command {
     /** Do a step of the {@link Stages}. */
     record OfStages(byte[] command) implements Command {}
@@ -523,12 +479,9 @@ final class Loader {
      * Go on with your drafts. Of the partitions that you lack, adopt those that have files, and
      * draft a group of the others.
      *
-     * @param built the stage whose results are their rows
+     * @param built the stage whose results are their rows, if this epoch has needed any
      */
-    record Draft(long built) implements Command {}
-
-    /** Write the files of those that you own of these ascending partitions. */
-    record WriteFiles(int[] partitions) implements Command {}
+    record Draft(Optional<Long> built) implements Command {}
 
     /** Reply to the keys, and complete your drafts. */
     record ReplyToKeys() implements Command {}

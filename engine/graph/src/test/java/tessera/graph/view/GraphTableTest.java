@@ -50,7 +50,6 @@ import tessera.graph.load.GraphFiles;
 import tessera.graph.load.GraphTable;
 import tessera.graph.view.ListedEdges.Edge;
 import tessera.protocol.Failure;
-import tessera.protocol.Placement;
 
 @Tag("slow")
 class GraphTableTest {
@@ -129,6 +128,55 @@ class GraphTableTest {
     FakeSteps steps = anyhow(List.of(workers.getFirst(), table()), partitions);
     table().load(steps, Optional.of(loaded));
     probe.check(steps);
+  }
+
+  /** The next epoch has the planned owners or others, and preparing may be cut short anywhere. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void preparingAMoveChangesNothingThatRoundsReadAndSuitsAnyNextEpoch(int seed) throws IOException {
+    drawGraphAndSizes(seed);
+    Probe probe = new Probe(source, input);
+    List<GraphTable> workers = workers(2);
+    int partitions = 1 + random.nextInt(20);
+    FakeSteps steps = anyhow(workers, partitions);
+    Loaded loaded = table().load(steps, Optional.empty());
+    for (int epoch = 0; epoch < 6; epoch++) {
+      probe.check(steps);
+      List<Long> resident = workers.stream().map(each -> each.local().residentBytes()).toList();
+      int[] planned = {};
+      boolean whole = true;
+      for (int plans = 1 + random.nextInt(2); plans > 0; plans--) {
+        planned = random.ints(partitions, 0, 2).toArray();
+        steps.itemsLeft = random.nextInt(3) == 0 ? random.nextInt(30) : Long.MAX_VALUE;
+        whole = prepare(steps, planned);
+      }
+      steps.itemsLeft = Long.MAX_VALUE;
+      assertThat(workers.stream().map(each -> each.local().residentBytes())).isEqualTo(resident);
+      probe.check(steps);
+
+      boolean asPlanned = random.nextBoolean();
+      steps = asPlanned ? new FakeSteps(workers, planned, random) : anyhow(workers, partitions);
+      table().load(steps, Optional.of(loaded));
+      if (asPlanned && whole) {
+        assertThat(steps.activities).isSubsetOf("laying out edges");
+      }
+    }
+    probe.check(steps);
+  }
+
+  /** Between two workers. Returns whether both got to the end. */
+  private static boolean prepare(FakeSteps steps, int[] planned) throws IOException {
+    try {
+      for (int own = 0; own < 2; own++) {
+        var move =
+            new Handover(steps.placement(), List.of("a", "b"), own, planned, new int[0], true);
+        TaskThreads threads = steps.besideSteps(steps.workers.get(1 - own)::handOver);
+        assertThat(steps.workers.get(own).prepare(move, threads)).isTrue();
+      }
+      return true;
+    } catch (Aborted _) {
+      return false;
+    }
   }
 
   @ParameterizedTest
@@ -603,42 +651,6 @@ class GraphTableTest {
     assertThat(source.edgesRead)
         .isBetween(changed ? 60_000L : 27_000L, changed ? 60_000L : 33_000L);
     new Probe(source, input).check(steps);
-  }
-
-  @Test
-  void rowsMayBeDroppedWhileAWorkerWithoutPartitionsWarmsUpOnThem() throws IOException {
-    IntStream.range(0, 100_000).forEach(i -> source.add(Bits.fold(0, i), Bits.fold(1, i)));
-    List<GraphTable> workers = workers(1);
-    FakeSteps steps = new FakeSteps(workers, evenly(4, 1), random);
-    table().load(steps, Optional.empty());
-    GraphTable spare = workers.getFirst();
-
-    // A step drops all results just when several threads begin to read rows.
-    TaskThreads threads = steps.besideSteps(spare::handOver);
-    TaskThreads disturbed =
-        new TaskThreads() {
-
-          @Override
-          public int count() {
-            return threads.count();
-          }
-
-          @Override
-          public void forEach(int items, Work work) throws IOException {
-            if (items > 1) {
-              GraphTable.stagesOf(steps).dropUnused();
-            }
-            threads.forEach(items, work);
-          }
-        };
-    Placement ownedByOther = new FakeSteps(workers(2), new int[] {1, 1, 1, 1}, random).placement();
-    spare.prepare(
-        new Handover(
-            ownedByOther, List.of("spare", "other"), 0, new int[4], new int[] {0, 1}, false),
-        disturbed);
-
-    assertThat(GraphTable.stagesOf(steps).isResumed()).as("any result is left").isFalse();
-    assertThat(spare.runner().heapBytes() + spare.runner().diskBytes()).isZero();
   }
 
   @Test

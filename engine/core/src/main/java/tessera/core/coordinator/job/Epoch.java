@@ -151,7 +151,6 @@ final class Epoch {
             metadata.listing.isDoubted(),
             from.isPresent(),
             from.filter(Manifest::hasInput).isPresent(),
-            rebalancing.areLossesFrequent(),
             history.size());
     send(new DriverMessage.RunEpoch(barrier.epoch, plan, start));
   }
