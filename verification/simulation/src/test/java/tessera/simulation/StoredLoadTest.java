@@ -18,11 +18,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.jobs.pagerank.PageRank;
-import tessera.protocol.Reply;
-import tessera.protocol.Request;
 import tessera.simulation.fault.LoadSteps;
 import tessera.testkit.cluster.Cluster;
-import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Disk;
@@ -143,10 +140,6 @@ class StoredLoadTest {
         .first()
         .matches(event -> Double.parseDouble(event.get("seconds").orElseThrow()) < 5);
   }
-
-
-
-
 
   @Test
   void loadThatIsDoneAgainCountsAsLost() {

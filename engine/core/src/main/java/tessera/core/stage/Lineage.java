@@ -22,8 +22,8 @@ import tessera.protocol.Placement;
  * stages whose inputs are there. The work here grows with the tasks and the inputs that they list.
  */
 final class Lineage {
-  /** What to tell the workers. */
-  record Wave(List<Command.Part> parts, Map<Integer, byte[]> shares) {}
+  /** What to tell the workers, and the user. */
+  record Wave(List<Command.Part> parts, Map<Integer, byte[]> shares, String activity) {}
 
   /** The tasks of one stage that must run, or have their results copied. */
   private static final class Missing {
@@ -157,7 +157,9 @@ final class Lineage {
       parts.add(
           new Command.Part(stage.identity(), stage.kind, stage.command, stage.shared, inputs));
     }
-    return Optional.of(new Wave(parts, Backlog.shares(entries, offers, placement)));
+    boolean copies = entries.stream().allMatch(each -> each.original() != Stages.NOBODY);
+    String activity = copies ? "copying" : parts.getFirst().kind();
+    return Optional.of(new Wave(parts, Backlog.shares(entries, offers, placement), activity));
   }
 
   /** Who is offered each of some ascending tasks. */

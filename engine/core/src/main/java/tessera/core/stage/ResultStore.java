@@ -45,8 +45,8 @@ final class ResultStore {
   private static final Duration RETRY_DELAY = Duration.ofSeconds(10);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
-  /** For a result that another worker has too. */
-  private static final Duration BRIEF_PATIENCE = Duration.ofSeconds(2);
+  /** What a byte takes to come from a worker that is busy, and has other takers. */
+  private static final int GIVER_NANOS_PER_BYTE = 50;
 
   /** Ten times what a byte costs a core to send, so that copies add at most a tenth to a stage. */
   private static final int LEAST_NANOS_PER_BYTE = 250;
@@ -108,9 +108,13 @@ final class ResultStore {
     inStore.put(name, location);
   }
 
-  /** Reads those of the results that are in the store to the disk, as far as it answers at once. */
+  /**
+   * Reads those of the results that are in the store to the disk, unless it stalls for as long as
+   * their giver would take to send them.
+   */
   void downloadBesideSteps(List<ResultCopies.Offer> offers, TaskThread thread) {
-    Reading reading = new Reading(BRIEF_PATIENCE);
+    long bytes = offers.stream().mapToLong(ResultCopies.Offer::bytes).sum();
+    Reading reading = new Reading(Duration.ofNanos(LEAST_NANOS + GIVER_NANOS_PER_BYTE * bytes));
     for (ResultCopies.Offer each : offers.stream().filter(it -> it.stored().isPresent()).toList()) {
       String location = each.stored().orElseThrow();
       LocalFile file = localFiles.create();

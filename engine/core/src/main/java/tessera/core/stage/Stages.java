@@ -287,7 +287,7 @@ public final class Stages {
     List<Command.Summary> summaries = List.of();
     for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
       List<Command.Part> parts = wave.get().parts();
-      steps.doing(parts.getFirst().kind());
+      steps.doing(wave.get().activity());
       List<Long> running = parts.stream().map(Command.Part::stage).toList();
       steps.beginning(new Steps.Section(running, holdings.nanosOf(running), 1));
       int summaryBytes =

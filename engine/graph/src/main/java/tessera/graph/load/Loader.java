@@ -1,9 +1,9 @@
 package tessera.graph.load;
 
-import java.util.BitSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -416,13 +416,11 @@ final class Loader {
 
   /** Brings the rows of some partitions to their owners, unless they have files. */
   private void fetch(int[] partitions, Partitioning partitioning) {
-BitSet missing = new BitSet();
-Arrays.stream(partitions).forEach(missing::set);
+    BitSet missing = new BitSet();
+    Arrays.stream(partitions).forEach(missing::set);
     if (!finalRows.isEmpty()) {
       stages.place(
-          built(partitioning),
-          each ->
-              missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY);
+          built(partitioning), each -> missing.get(each) ? placement.ownerOf(each) : Stages.NOBODY);
     }
   }
 
