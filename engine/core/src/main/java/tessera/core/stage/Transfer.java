@@ -137,7 +137,7 @@ final class Transfer {
         }
         filled += sizeOf(blocks.get(at));
         if (!full) {
-          trimmed.apply(blocks.get(at)).ifPresent(chosen::add);
+          chosen.add(blocks.get(at));
         }
       }
     }
@@ -151,15 +151,22 @@ final class Transfer {
       if (at == ready) {
         ready += LocalFile.readAhead(stored.subList(at, stored.size()));
       }
-      Block block = chosen.get(at);
-      int length = block.bytes().length();
-      out.putInt(block.task()).putInt(block.section());
-      out.putLong(block.first()).putLong(block.last()).putLong(block.tag()).putInt(length);
-      block.bytes().copyTo(out.array(), out.position());
-      out.position(out.position() + length);
+      // Only now, so that the blocks at both ends are read from the disk with those between them.
+      Block whole = chosen.get(at);
+      trimmed
+          .apply(whole)
+          .ifPresent(part -> pack(sizeOf(part) < sizeOf(whole) ? part : whole, out));
     }
+    out.putInt(Bytes.checksum(out.array(), out.position()));
+    return out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array();
+  }
 
-    return out.putInt(Bytes.checksum(out.array(), out.position())).array();
+  private static void pack(Block block, ByteBuffer out) {
+    int length = block.bytes().length();
+    out.putInt(block.task()).putInt(block.section());
+    out.putLong(block.first()).putLong(block.last()).putLong(block.tag()).putInt(length);
+    block.bytes().copyTo(out.array(), out.position());
+    out.position(out.position() + length);
   }
 
   private static int sizeOf(Block block) {
