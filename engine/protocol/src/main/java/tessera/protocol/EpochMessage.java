@@ -115,12 +115,14 @@ public sealed interface EpochMessage {
    *
    * @param fork for the names of the files
    * @param earlier the copies on each worker's disk that the checkpoint builds on
+   * @param laggards the members that had better not hold others' large files
    */
   record Save(
       long checkpoint,
       int fork,
       Map<Integer, List<SegmentRewrite>> rewrites,
-      Map<Integer, List<ExpectedFile>> earlier)
+      Map<Integer, List<ExpectedFile>> earlier,
+      List<Integer> laggards)
       implements EpochMessage {}
 
   /** Down the tree: answer with {@link Measured} once the steps so far are done. */

@@ -30,6 +30,10 @@ record RareTraffic(Cluster cluster) implements Observer {
               .world()
               .reach(
                   sent ? "a quiet round had messages after all" : "a quiet round ended by a vote");
+      case Message.Envelope envelope
+          when envelope.body().orElse(null) instanceof EpochMessage.Save save
+              && !save.laggards().isEmpty() ->
+          cluster.world().reach("a checkpoint was kept off members that lag");
       default -> {}
     }
   }

@@ -21,6 +21,7 @@ public class SimulationTest {
   /** If runs stop getting here, they pass for the wrong reason. */
   private static final List<String> RARE =
       List.of(
+          "a checkpoint was kept off members that lag",
           "a closed connection lost frames",
           "a deposed leader's write was fenced",
           "a drained worker was taken away",

@@ -105,6 +105,7 @@ public final class CheckpointParticipant {
     scope.start(
         "save",
         () -> {
+          spares.relieve(save.laggards());
           var expected = save.earlier().getOrDefault(context.self(), List.of());
           var listing = earlier.lookFor(expected);
           SavedFileReport report = writeUntilDurable(save, replaceable, snapshots);

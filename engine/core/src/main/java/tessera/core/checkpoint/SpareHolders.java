@@ -18,8 +18,9 @@ import tessera.protocol.Member;
 
 /**
  * Chooses replacements for holders in a worker's usual {@link ReplicaSet}. A holder that failed or
- * was slow is avoided for a while, so that only one checkpoint is delayed by it. This affects only
- * where this worker's files go, and removes nobody from the job. Used by the task that saves.
+ * was slow is avoided for a while, so that only one checkpoint is delayed by it. So are the members
+ * that the leader has found to lag in the rounds, without any delay. This affects only where this
+ * worker's files go, and removes nobody from the job. Used by the task that saves.
  */
 final class SpareHolders {
   private static final long MIN_AVOIDED_NANOS = Duration.ofSeconds(5).toNanos();
@@ -31,6 +32,9 @@ final class SpareHolders {
    */
   private static final int AVOIDANCE_FACTOR = 10;
 
+  /** With fewer holders than the writer, three stripes and their parity, far more is sent. */
+  private static final int LEAST_CHEAPLY_STRIPED = 5;
+
   /** The latest upload to a holder that was abandoned. */
   private record Abandoned(Upload upload, long atNanos, Backoff backoff) {}
 
@@ -40,11 +44,13 @@ final class SpareHolders {
   private final LongSupplier clock;
   private final OutsideHolders outside;
   private final Map<Integer, Abandoned> abandonedByHolder = new HashMap<>();
+  private final int self;
+  private List<Integer> laggards = List.of();
 
   SpareHolders(EpochContext context, boolean workersDisks, OutsideHolders outside) {
     this.outside = outside;
     EpochPlan plan = context.plan();
-    int self = context.self();
+    self = context.self();
     this.workersDisks = workersDisks;
     clock = context.scope()::nowNanos;
     List<Member> members = plan.members();
@@ -64,7 +70,34 @@ final class SpareHolders {
   ReplicaSet place(boolean mayStripe) {
     List<Integer> copies = substituted(usual.copies(), false);
     List<Integer> striped = mayStripe ? substituted(usual.striped(), true) : List.of();
-    return new ReplicaSet(copies, striped.size() > ReplicaSet.COPIES ? striped : List.of());
+    // Where stripes are possible, only small files are copied, and those burden nobody.
+    return striped.size() > ReplicaSet.COPIES
+        ? new ReplicaSet(copies, withoutLaggards(striped, true))
+        : new ReplicaSet(withoutLaggards(copies, false), List.of());
+  }
+
+  /** Keeps the next file off these members, as far as that leaves it as safe. */
+  void relieve(List<Integer> members) {
+    laggards = members;
+  }
+
+  /** Dropping a stripe is best: a spare would add to the sets of disks that can destroy a file. */
+  private List<Integer> withoutLaggards(List<Integer> holders, boolean striped) {
+    List<Integer> chosen = new ArrayList<>(holders);
+    for (int slot = chosen.size() - 1; slot >= 0; slot--) {
+      if (chosen.get(slot) == self || !laggards.contains(chosen.get(slot))) {
+        continue;
+      }
+      if (striped && chosen.size() > LEAST_CHEAPLY_STRIPED) {
+        chosen.remove(/* index */ slot);
+        continue;
+      }
+      Optional<Integer> spare = replacement(chosen, slot, striped, chosen);
+      if (spare.isPresent() && !laggards.contains(spare.get())) {
+        chosen.set(slot, spare.get());
+      }
+    }
+    return chosen;
   }
 
   /**
@@ -81,7 +114,8 @@ final class SpareHolders {
         .filter(spare -> required || keepsRacks(holders, slot, spare))
         .min(
             Comparator.comparing((Integer spare) -> !keepsRacks(holders, slot, spare))
-                .thenComparing(this::isAvoided))
+                .thenComparing(this::isAvoided)
+                .thenComparing(laggards::contains))
         .or(() -> required && holders.size() == 1 ? outsider(excluded) : Optional.empty());
   }
 

@@ -39,6 +39,10 @@ import tessera.protocol.Volumes;
  * <p>The manifest that is being copied is pinned, so a pass ends however fast others follow it. A
  * segment that the last copy has is not copied again. The last copy's files are deleted only once
  * the next is recorded, by the same rule as on a worker's disk.
+ *
+ * <p>Nobody waits for the copy of a running batch job's checkpoint, and it takes the links that the
+ * rounds need. So a large pass is followed by a rest, and the checkpoints in between are not
+ * copied.
  */
 public final class StoreCopy {
   /** With a dataset's id, and a number for each further copy, the key of a {@link Recorded}. */
@@ -49,6 +53,14 @@ public final class StoreCopy {
 
   /** By then a silent worker has been declared dead, so the delay is the store's. */
   private static final int SILENCE_TICKS = 5 * Ticks.PER_SECOND;
+
+  /** A rest lasts so many times as long as the pass, which leaves copying a fifth of the time. */
+  private static final int REST_FACTOR = 4;
+
+  private static final int MOST_REST_TICKS = 30 * Ticks.PER_SECOND;
+
+  /** A pass is large if each worker sends this fraction of a part. */
+  private static final int LARGE_PASS_FRACTION = 8;
 
   /** Each keeps its files. */
   private static final int MOST_UNSTORED_RECORDS = 3;
@@ -86,7 +98,12 @@ public final class StoreCopy {
 
   /** {@code firstStamp} is below the name of every file that the transfer makes. */
   private record Pass(
-      Manifest source, long atNanos, Runnable unpin, Transfer transfer, long firstStamp) {}
+      Manifest source,
+      long atNanos,
+      Runnable unpin,
+      Transfer transfer,
+      long firstStamp,
+      long begunTick) {}
 
   private final Store store;
   private final Dataset dataset;
@@ -118,6 +135,8 @@ public final class StoreCopy {
 
   /** When a pass last ended, or none was needed. */
   private long caughtUpTick;
+
+  private long restsUntilTick;
 
   private final Map<Member, Long> beatsWhenOverdue = new HashMap<>();
   private boolean writersWereHeard;
@@ -398,7 +417,7 @@ public final class StoreCopy {
       return;
     }
     advance();
-    if (dataset.toCopy().filter(next -> !isCopied(next)).isEmpty()) {
+    if (dataset.toCopy().filter(next -> !isCopied(next)).isEmpty() || isResting()) {
       caughtUpTick = store.clock.now();
     } else if (!problem().isEmpty()) {
       upkeep.listSoon();
@@ -440,7 +459,8 @@ public final class StoreCopy {
   private void beginIfDue(Manifest next) {
     boolean due =
         pass.map(each -> !each.source.files().equals(next.files()) && isStuck(each, next))
-            .orElseGet(() -> !isCopied(next) || needlesslyHasUnreliableFiles(next));
+            .orElseGet(
+                () -> !isResting() && (!isCopied(next) || needlesslyHasUnreliableFiles(next)));
     if (!due || awaitsRecords() || !upkeep.hasDirectory() || !isWhole(next)) {
       return;
     }
@@ -451,12 +471,32 @@ public final class StoreCopy {
     long firstStamp = pass.map(Pass::firstStamp).orElseGet(store::nextStamp);
     pass.ifPresent(stuck -> stuck.unpin.run());
     long ageNanos = owner.map(Dataset.Owner::ageNanos).orElse(0L);
-    pass = Optional.of(new Pass(next, ageNanos, dataset.pin(next), transfer, firstStamp));
+    pass =
+        Optional.of(
+            new Pass(next, ageNanos, dataset.pin(next), transfer, firstStamp, store.clock.now()));
     transfer.copyRest(
         next.withShared(each -> find(each).filter(at -> !isUnreliable(at.file()))),
         new Place(dataset.id(), ""),
         new Place(0, directory()));
     pass.ifPresent(this::endIfCopied);
+  }
+
+  /** It ends early once the copy may be needed: a worker is leaving, or the epoch has ended. */
+  private boolean isResting() {
+    return store.clock.now() < restsUntilTick
+        && dataset.isRecomputable()
+        && manifest().isPresent()
+        && dataset
+            .writers()
+            .filter(all -> all.stream().noneMatch(store.health::isLeaving))
+            .isPresent();
+  }
+
+  private void restAfter(Pass ended) {
+    long bytesEach = ended.transfer.totalBytes() / dataset.writers().map(List::size).orElse(1);
+    long ticks = Math.min(REST_FACTOR * (store.clock.now() - ended.begunTick), MOST_REST_TICKS);
+    boolean isLarge = bytesEach >= store.scheduler.partBytes / LARGE_PASS_FRACTION;
+    restsUntilTick = isLarge ? store.clock.now() + ticks : 0;
   }
 
   /** Whether another fork may delete the file, or it could not be read. */
@@ -500,6 +540,7 @@ public final class StoreCopy {
     Optional<Manifest> copy = open.transfer.result(open.source.id());
     if (copy.isPresent()) {
       caughtUpTick = store.clock.now();
+      restAfter(open);
       record(copy, open.atNanos);
       copied.clear();
       lastAligned = Optional.empty();

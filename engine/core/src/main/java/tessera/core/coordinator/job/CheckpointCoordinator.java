@@ -14,6 +14,7 @@ import tessera.core.coordinator.checkpoint.CallQueue;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.coordinator.checkpoint.HeldReplies;
+import tessera.core.coordinator.checkpoint.Laggards;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.EventFields;
@@ -36,6 +37,7 @@ import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
+import tessera.protocol.Message.JobProgress;
 
 /**
  * Drives one job's {@link CheckpointState}: decides when to checkpoint, and writes the manifest to
@@ -528,7 +530,18 @@ final class CheckpointCoordinator implements Dataset.Owner {
     int fork = shared.isPresent() ? dataset.fork() : 0;
     Map<Integer, List<EpochMessage.SegmentRewrite>> rewrites =
         epoch.compaction.choose(base, isSafe, dataset.needsStandIns());
-    epoch.barrier.save(new EpochMessage.Save(id, fork, rewrites, earlier));
+    epoch.barrier.save(
+        new EpochMessage.Save(id, fork, rewrites, earlier, laggardsOf(epoch.barrier)));
+  }
+
+  private List<Integer> laggardsOf(Barrier barrier) {
+    if (metadata.job().serves()) {
+      return List.of();
+    }
+    List<Member> members = barrier.plan.members();
+    return Laggards.among(
+        barrier.plan.placement(),
+        rank -> barrier.progressOf(members.get(rank)).map(JobProgress::timings).orElse(List.of()));
   }
 
   /**

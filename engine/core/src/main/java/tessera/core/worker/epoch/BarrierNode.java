@@ -69,7 +69,8 @@ final class BarrierNode {
               save.checkpoint(),
               save.fork(),
               tree.within(child, save.rewrites()),
-              tree.within(child, save.earlier()));
+              tree.within(child, save.earlier()),
+              save.laggards());
       default -> message;
     };
   }
