@@ -134,7 +134,7 @@ class ExportedFilesTest {
     tester.file("rows.tsv", "'a'\t'b c'\n'b'\t''\n".replace('\'', '"'));
     tester.file("bad.tsv", "'a'\t'b'\n''\t'c'\n".replace('\'', '"'));
 
-    assertThat(rank("rows.tsv --rows")).containsOnlyKeys("a", "b", "c");
+    assertThat(rank("rows.tsv --rows --no-header")).containsOnlyKeys("a", "b", "c");
     assertThatThrownBy(() -> rank("bad.tsv --rows --no-header"))
         .hasMessageContaining("a page before");
   }
@@ -213,14 +213,14 @@ class ExportedFilesTest {
   @Test
   void edgesAndSeedsHaveTheSameCommentsWithAnySeparator() {
     tester
-        .file("links", "a;#b\n".repeat(9000) + "#b;c\n")
-        .file("seeds", "# chosen today\n#id;weight\na;1\n#b;3\n");
+        .file("links", "http://a/;#b\n".repeat(9000) + "#b;c\n")
+        .file("seeds", "# chosen today\n#id;weight\nhttp://a/;1\n#b;3\n");
     var result =
         tester.run(
             PageRank::new,
             "--iterations 0 --ids text --input links --separator ; --seeds seeds".split(" "));
 
-    assertThat(result.byKey()).isEqualTo(Map.of("a", "0.25", "#b", "0.75"));
+    assertThat(result.byKey()).isEqualTo(Map.of("http://a/", "0.25", "#b", "0.75"));
     assertThat(result.notes()).anyMatch(note -> note.contains("that start with #"));
   }
 
@@ -266,7 +266,7 @@ class ExportedFilesTest {
     tester.file("in/links_back_header.csv", ":END_ID,:START_ID\n");
     tester.file("in/links_back_0.csv", "d,c\n").file("plain", "a b\nc d\n");
 
-    assertThat(rank("in")).isEqualTo(rank("plain"));
+    assertThat(rank("in")).isEqualTo(rank("plain --no-header"));
   }
 
   @ParameterizedTest

@@ -121,7 +121,7 @@ class ListsOfIdsTest {
     tester.file("links", "a b\n").file("odd", text.replace('~', '\n'));
 
     assertThatThrownBy(() -> rank(input + " --ids text"))
-        .hasMessageContainingAll("#top a", "--comment");
+        .hasMessageContainingAll("#top", "--comment");
     assertThat(rank(input + " --ids text --no-header --comment %").byKey())
         .containsKeys("a", "b", "#top");
     assertThat(rank(input + " --ids text --comment #").byKey()).containsOnlyKeys("a", "b");
@@ -129,13 +129,13 @@ class ListsOfIdsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"odd", "odd --rows", "links --changes odd", "links --vertices listed"})
-  void aCommentThatCouldBeAPageGetsANote(String input) {
+  void aCommentDeepInACrawlThatCouldBeAPageGetsANote(String input) {
     tester
-        .file("links", "# from to\na b\n")
-        .file("odd", "a b\n".repeat(9000) + "#top a\n")
+        .file("links", "# from to\nhttp://a/ b\n")
+        .file("odd", "http://a/ b\n".repeat(9000) + "#top a\n")
         .file("listed", "#top\n");
     JobResult result = rank(input + " --ids text");
-    assertThat(result.byKey()).containsOnlyKeys(List.of("a", "b"));
+    assertThat(result.byKey()).containsOnlyKeys(List.of("http://a/", "b"));
     assertThat(result.notes()).anyMatch(note -> note.contains("as comments"));
     assertThat(rank("links --ids text").notes()).noneMatch(note -> note.contains("as comments"));
   }

@@ -84,8 +84,8 @@ class TabsTest {
   void spacesStillSplitEdgesWhereTheyCannotBePartOfAnId() throws IOException {
     assertThat(Read.lines(file("1>2~3 4~5>6>~>"), "a.tsv", 3, Columns.LINKS))
         .containsExactly("1 2", "3 4", "5 6");
-    assertThat(Read.texts(file("# u>v~a b~c d"), Read.input("a.tsv"), 3).lines())
-        .containsExactly("a|b|1.0", "c|d|1.0");
+    assertThat(Read.texts(file("# u>v~a b~b d"), Read.input("a.tsv"), 3).lines())
+        .containsExactly("a|b|1.0", "b|d|1.0");
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import tessera.protocol.Since;
  *     of it
  * @param firstLine that of the file which it was bound from. Empty if the files' writer stated it,
  *     so that nothing in them is in doubt
+ * @param ids those of that file's first records
  */
 public record Dialect(
     Splitting splitting,
@@ -22,7 +23,8 @@ public record Dialect(
     int comment,
     boolean quotes,
     boolean padded,
-    Optional<Shape> firstLine) {
+    Optional<Shape> firstLine,
+    Ids ids) {
   /** No byte equals it. */
   public static final int NO_COMMENT = 1 << 8;
 
@@ -46,6 +48,15 @@ public record Dialect(
     AMBIGUOUS
   }
 
+  /** What the first records of an input have as ids. It tells which later lines are in doubt. */
+  public enum Ids {
+    /** Each of their links has a URL, as in a crawl. */
+    URLS,
+    /** Some have a number. */
+    NUMBERS,
+    OTHER
+  }
+
   /** What the first lines of files have in common if one writer wrote them. */
   public record Shape(int fields, List<Trait> traits) {}
 
@@ -66,7 +77,17 @@ public record Dialect(
   /** As a manifest states it: every line is a record, and every byte of a field counts. */
   public static Dialect stated(Splitting splitting, char separator) {
     return new Dialect(
-        splitting, separator, NO_COMMENT, splitting == Splitting.CSV, false, Optional.empty());
+        splitting,
+        separator,
+        NO_COMMENT,
+        splitting == Splitting.CSV,
+        false,
+        Optional.empty(),
+        Ids.OTHER);
+  }
+
+  public Dialect withIds(Ids found) {
+    return new Dialect(splitting, separator, comment, quotes, padded, firstLine, found);
   }
 
   /** Whether it is {@link #stated}. */

@@ -16,6 +16,8 @@ import tessera.api.FileInput;
  *     empty
  * @param dialect how its lines are split if it is text, once that is bound
  * @param checksum the CRC-32C of the whole file, if a manifest states it
+ * @param isSampled whether its reader judges the file's first links for the whole input, which the
+ *     driver does only for text
  */
 public record Split(
     String location,
@@ -28,7 +30,8 @@ public record Split(
     Optional<TablePart> part,
     String list,
     Optional<Dialect> dialect,
-    Optional<Integer> checksum) {
+    Optional<Integer> checksum,
+    boolean isSampled) {
   /** With no list, and not yet bound. */
   public Split(
       String location,
@@ -50,7 +53,8 @@ public record Split(
         part,
         "",
         Optional.empty(),
-        Optional.empty());
+        Optional.empty(),
+        false);
   }
 
   /** Of a file that is no part of a table. */
@@ -82,7 +86,8 @@ public record Split(
   /** As it is sent to a worker. */
   Split forReader() {
     return new Split(
-        location, start, end, bytes, version, List.of(), settings, part, list, dialect, checksum);
+        location, start, end, bytes, version, List.of(), settings, part, list, dialect, checksum,
+        isSampled);
   }
 
   /** The same, to be read as CSV when and how another input is. */
@@ -106,7 +111,7 @@ public record Split(
 
   public Split withSettings(FileInput its) {
     return new Split(
-        location, start, end, bytes, version, hosts, its, part, list, dialect, checksum);
+        location, start, end, bytes, version, hosts, its, part, list, dialect, checksum, isSampled);
   }
 
   public Split withDialect(Dialect bound) {
@@ -121,22 +126,31 @@ public record Split(
         part,
         list,
         Optional.of(bound),
-        checksum);
+        checksum,
+        isSampled);
+  }
+
+  public Split sampled() {
+    return new Split(
+        location, start, end, bytes, version, hosts, settings, part, list, dialect, checksum, true);
   }
 
   public Split withChecksum(Optional<Integer> stated) {
     return new Split(
-        location, start, end, bytes, version, hosts, settings, part, list, dialect, stated);
+        location, start, end, bytes, version, hosts, settings, part, list, dialect, stated,
+        isSampled);
   }
 
   public Split withList(String column) {
     return new Split(
-        location, start, end, bytes, version, hosts, settings, part, column, dialect, checksum);
+        location, start, end, bytes, version, hosts, settings, part, column, dialect, checksum,
+        isSampled);
   }
 
   public Split withPart(Optional<TablePart> other) {
     return new Split(
-        location, start, end, bytes, version, hosts, settings, other, list, dialect, checksum);
+        location, start, end, bytes, version, hosts, settings, other, list, dialect, checksum,
+        isSampled);
   }
 
   /** With the default settings. */

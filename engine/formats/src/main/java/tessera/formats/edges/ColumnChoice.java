@@ -90,9 +90,10 @@ record ColumnChoice(
 
   /** Whether the targets are joined in a field of text, and in no list of the format's own. */
   boolean splitsTargets() {
-    if (!joinsTargets || isTextRows()) {
-      return joinsTargets;
-    }
+    return joinsTargets && (isTextRows() || hasTargetsInText());
+  }
+
+  boolean hasTargetsInText() {
     Schema.Field targets = schema.field(choose().get(1));
     return targets.list().isEmpty() && targets.element() == ValueType.TEXT;
   }

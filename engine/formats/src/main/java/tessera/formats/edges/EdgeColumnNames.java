@@ -25,8 +25,9 @@ final class EdgeColumnNames {
   private static final String TARGET = "dst|dest|destination|target|tgt|to|end";
   private static final String OLD = SOURCE + "|old|original|(moved|redirect(ed)?)from";
   private static final String NEW = TARGET + "|new|final|canonical|(moved|redirect(s|ed)?)to";
-  private static final String ID =
-      "(node|vertex|page|url|uri|host|domain|site|user|path|address)?(id|key|name|url|path)?";
+  private static final String THING = "node|vertex|page|url|uri|host|domain|site|user|path|address";
+  private static final String KEY = "id|key|name|url|path";
+  private static final String ID = "(" + THING + ")?(" + KEY + ")?";
   private static final List<String> WEIGHTS =
       List.of(
           "weight",
@@ -116,7 +117,27 @@ final class EdgeColumnNames {
                     name ->
                         name.matches("[A-Za-z.]+\\.[A-Za-z]+")
                             && ID_NAME.matcher(wordsIn(name).getLast()).matches());
-    return known ? Naming.KNOWN : dotted ? Naming.DOUBTFUL : Naming.UNKNOWN;
+    if (known || dotted) {
+      return known ? Naming.KNOWN : Naming.DOUBTFUL;
+    }
+    boolean partial =
+        areWords(line)
+            && Stream.of(ID_NAME, SOURCE_NAME, TARGET_NAME)
+                .anyMatch(name -> !matching(line, name).isEmpty());
+    return partial ? Naming.PARTIAL : Naming.UNKNOWN;
+  }
+
+  /** Every name of an id, a source or a target, in small letters and without signs. */
+  static Stream<String> all() {
+    return choices(THING)
+        .flatMap(thing -> choices(KEY).map(key -> thing + key))
+        .flatMap(id -> choices(SOURCE + "|" + TARGET).flatMap(end -> Stream.of(end + id, id + end)))
+        .filter(name -> !name.isEmpty());
+  }
+
+  /** With the empty one. */
+  private static Stream<String> choices(String words) {
+    return Stream.of(("|" + words).split("\\|", -1));
   }
 
   /** The same for redirects. In the usual order, a header would do no harm as a record. */

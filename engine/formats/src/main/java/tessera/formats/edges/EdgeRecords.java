@@ -48,8 +48,8 @@ abstract sealed class EdgeRecords implements RecordSink
   /** The header's names of source and target, if they are known ones; otherwise none. */
   private List<String> namesOfIds = List.of();
 
-  /** The length of a line that has the header's names in any order, or -1. */
-  int headerBytes = -1;
+  /** Whether the target is one field of text in a format that has lists of its own. */
+  boolean hasTypedText;
 
   /** Is told of the choice of columns, before any record is read. */
   Consumer<ColumnChoice> chosen = _ -> {};
@@ -189,12 +189,12 @@ abstract sealed class EdgeRecords implements RecordSink
       filterColumns.add(IntStream.concat(IntStream.of(0, 1), own).toArray());
     }
     isTyped = schema.isTyped();
+    hasTypedText =
+        isTyped && kind.areEdges() && hindsight.versions().isEmpty() && choice.hasTargetsInText();
     if (kind.areEdges() && schema.hasNames() && !isTyped && !options.rows()) {
       List<String> ids = columns.stream().limit(2).map(each -> schema.field(each).name()).toList();
-      boolean byPosition = split.settings().columns().stream().anyMatch(ChosenColumns::isPosition);
-      if (naming(ids) == Naming.KNOWN && !byPosition) {
+      if (naming(ids) == Naming.KNOWN && !choosesByPosition()) {
         namesOfIds = ids;
-        headerBytes = ids.get(0).length() + 1 + ids.get(1).length();
       }
     }
     refusesEmptyIds =
@@ -220,6 +220,10 @@ abstract sealed class EdgeRecords implements RecordSink
     return selection;
   }
 
+  final boolean choosesByPosition() {
+    return split.settings().columns().stream().anyMatch(ChosenColumns::isPosition);
+  }
+
   private List<String> requestedOf(Schema schema) {
     List<String> all = schema.fields().stream().map(Schema.Field::name).toList();
     if (!areRedirects() || !schema.hasNames()) {
@@ -235,7 +239,7 @@ abstract sealed class EdgeRecords implements RecordSink
   }
 
   /** Redirects are the edges for which no option gives the header or the columns. */
-  private boolean areRedirects() {
+  final boolean areRedirects() {
     FileInput.Header header = split.settings().header();
     return kind.areEdges()
         && (header == FileInput.Header.DETECTED || header == FileInput.Header.NAMED)
@@ -306,7 +310,7 @@ abstract sealed class EdgeRecords implements RecordSink
   }
 
   @Override
-  public final void accept(RecordBatch batch) {
+  public void accept(RecordBatch batch) {
     List<BatchFields> views =
         filterColumns.stream()
             .map(columns -> new BatchFields(split.location(), names, batch, columns))

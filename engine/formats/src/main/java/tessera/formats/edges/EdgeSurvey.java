@@ -11,9 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -42,14 +40,6 @@ public record EdgeSurvey(
   /** Fewer records than this may look alike by chance. */
   private static final int FEW_RECORDS = 2;
 
-  /** How far down a header is looked for. */
-  private static final int FIRST_RECORDS = 128;
-
-  /** How far down a list is looked for. */
-  private static final int FIRST_TARGETS = 64;
-
-  private static final Pattern SEVERAL_IDS = Pattern.compile("://.*?([,;| ]|@@) ?https?://");
-  private static final Pattern HIVE_LIST = Pattern.compile("(\002)");
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;|]");
 
   /** How the split's file would be read. */
@@ -90,12 +80,6 @@ public record EdgeSurvey(
     if (schema.format() == Schema.Format.JSON || sample.hasRecord) {
       FileInput settings = sampled.settings();
       boolean listsAreStated = !settings.syntax().listSeparator().isEmpty();
-      if (settings.columns().isEmpty()
-          && schema.format() != Schema.Format.JSON
-          && settings.header() != FileInput.Header.NONE
-          && !sampled.hasStatedDialect()) {
-        sample.refuseHeaders(schema.location());
-      }
       notes.accept(
           sample.choice.note()
               + TextBinding.asOptions(sampled).map(" (read as with %s)"::formatted).orElse(""));
@@ -115,7 +99,7 @@ public record EdgeSurvey(
           records.sample(List.of(file), sample.sinkFor(file));
         } finally {
           // Lists come before the bad record that an empty one is.
-          sample.refuseLists(file);
+          new FirstTargets(sample.sources, sample.targets).refuseLists(file);
         }
       }
     }
@@ -337,7 +321,7 @@ public record EdgeSurvey(
       hasRecord = true;
       seen += edges.count();
       // The first line may come alone.
-      if (seen > FIRST_RECORDS || untilTarget) {
+      if (seen > FirstTargets.WANTED || untilTarget) {
         endAtRecord();
       }
     }
@@ -351,43 +335,6 @@ public record EdgeSurvey(
 
     private static String text(TextEdges edges, int start, int end) {
       return new String(edges.bytes(), start, end - start, UTF_8);
-    }
-
-    /** A page that has another record with one target has one link in each. */
-    void refuseLists(Split split) {
-      if (!split.settings().syntax().listSeparator().isEmpty()) {
-        return;
-      }
-      boolean hive = split.dialect().filter(each -> each.separator() == Dialect.HIVE).isPresent();
-      for (int at = 0; at < Math.min(targets.size(), FIRST_TARGETS); at++) {
-        Matcher joint = (hive ? HIVE_LIST : SEVERAL_IDS).matcher(targets.get(at));
-        String source = sources.get(at);
-        if (joint.find()
-            && IntStream.range(0, targets.size())
-                .filter(other -> sources.get(other).equals(source))
-                .allMatch(other -> joint.pattern().matcher(targets.get(other)).find())) {
-          String sign = hive ? "\\002" : joint.group(1);
-          throw new BadInputException(
-              "%s: the target %s may be several; add --list-separator %s if its fields hold lists of URLs, or --list-separator none if each holds one"
-                  .formatted(
-                      split.location(),
-                      Printable.of(targets.get(at)),
-                      sign.equals(" ") ? "space" : "'" + sign + "'"));
-        }
-      }
-    }
-
-    /** A header that follows a title, or that {@code sort} has moved, would pass for an edge. */
-    void refuseHeaders(String location) {
-      for (int at = 0; at < Math.min(targets.size(), FIRST_RECORDS) && !options.rows(); at++) {
-        if (EdgeColumnNames.ofLinks(List.of(sources.get(at), targets.get(at)))
-            == RecordSink.Naming.KNOWN) {
-          throw new BadInputException(
-              "%s: the record \"%s %s\" looks like a header; make it the first line and add --header, or add --columns 0,1 if it is an edge"
-                  .formatted(
-                      location, Printable.of(sources.get(at)), Printable.of(targets.get(at))));
-        }
-      }
     }
 
     void noteDoubts(String location, boolean listsAreStated, Consumer<String> notes) {

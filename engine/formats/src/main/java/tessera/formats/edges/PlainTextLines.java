@@ -22,7 +22,7 @@ final class PlainTextLines implements LineParser {
   private static final int LOOKAHEAD_BYTES = 8 * STRIDE;
 
   private final boolean rows;
-  private final int headerBytes;
+  private final StrayHeaders headers;
 
   // By unsigned byte: whether an id of a plain line may begin with it, and may end before it.
   private final boolean[] begins = new boolean[256];
@@ -50,18 +50,18 @@ final class PlainTextLines implements LineParser {
 
   /**
    * @param rows whether a line may have any number of targets, and not just one
-   * @param headerBytes a line of this length may be another header, and so is not plain
+   * @param headers a line that may be one is not plain
    */
   PlainTextLines(
       boolean rows,
       boolean spacesSeparate,
       int comment,
-      int headerBytes,
+      StrayHeaders headers,
       Output.Format outputFormat,
       LineParser general,
       EdgeReader.TextSink sink) {
     this.rows = rows;
-    this.headerBytes = headerBytes;
+    this.headers = headers;
     for (int first = '0'; first <= 'z'; first++) {
       begins[first] = Character.isLetterOrDigit(first) && first != comment;
     }
@@ -85,7 +85,9 @@ final class PlainTextLines implements LineParser {
       int repeated = menu == null ? 0 : skip(menu, text, first);
       last = lastFieldIfPlain(text, line, first, repeated);
       // A file's first line may be a header that was not announced.
-      if (last < 0 || base + line <= BYTE_ORDER_MARK_BYTES || ends[last] - line == headerBytes) {
+      if (last < 0
+          || base + line <= BYTE_ORDER_MARK_BYTES
+          || headers.mayBe(text, line, ends[first], ends[Math.min(first + 1, last)], ends[last])) {
         last = first;
         while (text[end(text, last)] != '\n') {
           last++;

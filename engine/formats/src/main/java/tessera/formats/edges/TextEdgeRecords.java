@@ -1,17 +1,24 @@
 package tessera.formats.edges;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
 import tessera.api.ByteSlice;
 import tessera.api.FileInput;
 import tessera.api.Output;
+import tessera.core.input.Dialect;
 import tessera.core.input.Dialect.Splitting;
 import tessera.core.input.Split;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.edges.RuleCounts.Count;
+import tessera.formats.records.Comments;
 import tessera.formats.records.LineParser;
+import tessera.formats.records.Printable;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 
@@ -31,6 +38,17 @@ final class TextEdgeRecords extends EdgeRecords {
   private final TextEdgeBuilder edges;
   private final EdgeReader.TextSink sink;
 
+  /** Whether the input's first links have URLs. */
+  private final boolean crawl;
+
+  private final StrayHeaders headers;
+  private final boolean statesNoHeader;
+
+  /** Gathered until they are judged, if this split starts the file that is judged. */
+  private @Nullable FirstTargets firstTargets;
+
+  private boolean hasBegun;
+
   TextEdgeRecords(
       Split split,
       Columns kind,
@@ -48,6 +66,34 @@ final class TextEdgeRecords extends EdgeRecords {
             written ? options.outputFormat() : Output.Format.BINARY,
             sink);
     edges.onlyLooksUp = !written;
+    crawl = split.dialect().filter(dialect -> dialect.ids() == Dialect.Ids.URLS).isPresent();
+    headers = new StrayHeaders(crawl, 0);
+    statesNoHeader =
+        switch (split.settings().header()) {
+          case ABSENT -> split.hasStatedDialect();
+          case PRESENT, AFTER_COMMENTS, LAST_COMMENT -> choosesByPosition();
+          case NONE, DETECTED, NAMED -> true;
+        };
+  }
+
+  @Override
+  public void accept(RecordBatch batch) {
+    // The rows of a table count from 1.
+    if (!hasBegun
+        && split.isSampled()
+        && hasTypedText
+        && (split.start() == 0 || batch.position(0) == 1)) {
+      firstTargets = new FirstTargets(new ArrayList<>(), new ArrayList<>());
+    }
+    hasBegun = true;
+    super.accept(batch);
+  }
+
+  private void judgeFirstTargets() {
+    if (firstTargets != null) {
+      firstTargets.refuseLists(split);
+      firstTargets = null;
+    }
   }
 
   @Override
@@ -57,6 +103,7 @@ final class TextEdgeRecords extends EdgeRecords {
 
   @Override
   ReadSummary summary(RecordFiles.Result read) {
+    judgeFirstTargets();
     count(Count.REMOVED_BY_NORMALIZE, edges.noUrls);
     count(Count.REDIRECTED, edges.redirected);
     count(Count.REMOVED_BY_GROUPING, edges.withinGroups);
@@ -68,8 +115,39 @@ final class TextEdgeRecords extends EdgeRecords {
     if (batch.isFirstLine(record) && isUnannouncedHeader(batch, record)) {
       throw new BadRecordException("an edge");
     }
+    if (kind.areEdges() && !statesNoHeader && !isTyped && !batch.continuesRow(record)) {
+      refuseHeader(batch, record);
+    }
     edges.printable = batch.isPrintable();
     edges.setSource(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
+  }
+
+  private void refuseHeader(RecordBatch batch, int record) {
+    RecordBatch.Column from = batch.column(0);
+    RecordBatch.Column to = batch.column(1);
+    if (!headers.mayBeNames(
+            batch.bytes(),
+            from.starts[record],
+            from.ends[record],
+            to.starts[record],
+            to.ends[record])
+        || to.starts[record] == to.ends[record]
+        || rules.isEarlier()) {
+      return;
+    }
+    String source = textOf(batch, record, 0);
+    String target = textOf(batch, record, 1);
+    if (headers.areNames(source, target)) {
+      throw new BadInputException(
+          "%s: the record \"%s %s\" looks like a header; %s if it is a link"
+              .formatted(
+                  batch.placeOf(split.location(), record),
+                  Printable.of(source),
+                  Printable.of(target),
+                  split.settings().header() == FileInput.Header.ABSENT
+                      ? "make it the first line and add --header, or add --no-header"
+                      : "give the files that were joined here apart, or give --columns by position"));
+    }
   }
 
   @Override
@@ -82,6 +160,13 @@ final class TextEdgeRecords extends EdgeRecords {
     if (holdsList(batch, record)) {
       throw new BadRecordException(
           "one target, and not a list of them (lists are read from Parquet and JSON lines, and from text with --rows or, without brackets, --list-separator)");
+    }
+    if (firstTargets != null) {
+      firstTargets.sources().add(textOf(batch, record, 0));
+      firstTargets.targets().add(textOf(batch, record, 1));
+      if (firstTargets.targets().size() == FirstTargets.WANTED) {
+        judgeFirstTargets();
+      }
     }
     return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
   }
@@ -98,14 +183,21 @@ final class TextEdgeRecords extends EdgeRecords {
   }
 
   @Override
-  public LineParser inFrontOf(LineParser general, Splitting splitting, int comment) {
+  public LineParser inFrontOf(
+      LineParser general, Splitting splitting, int comment, int headerBytes) {
     boolean plain = options.rows() || (usualLayout && !needsThirdField);
     if (!plain || joined != null || !kind.areEdges() || edges.rewrites) {
       return general;
     }
     boolean spaces = splitting == Splitting.BLANKS || splitting == Splitting.TABS_IF_ANY;
     return new PlainTextLines(
-        options.rows(), spaces, comment, headerBytes, options.outputFormat(), general, sink);
+        options.rows(),
+        spaces,
+        comment,
+        new StrayHeaders(crawl, headerBytes),
+        options.outputFormat(),
+        general,
+        sink);
   }
 
   @Override
@@ -133,8 +225,45 @@ final class TextEdgeRecords extends EdgeRecords {
                     || (kind == Columns.WEIGHTED_IDS
                         && MAY_START_WITH_ID.matcher(line).lookingAt()))
                 && ID_AND_VALUE.matcher(line).matches());
-    seen.doubtfulComments |= !isRecord && MAY_START_WITH_ID.matcher(line).lookingAt();
+    boolean doubtful = !isRecord && MAY_START_WITH_ID.matcher(line).lookingAt();
+    if (doubtful && options.rows() && checksComments()) {
+      throw new BadInputException(
+          split.location()
+              + ": "
+              + Comments.doubtAbout(Printable.quotedLine(text, start, end) + "..."));
+    }
+    seen.doubtfulComments |= doubtful;
     return !isRecord;
+  }
+
+  /** Not in a crawl, which one odd URL must not fail. */
+  @Override
+  public boolean checksComments() {
+    return kind.areEdges()
+        && !crawl
+        && !areRedirects()
+        && !rules.isEarlier()
+        && split.settings().syntax().comment().isEmpty();
+  }
+
+  @Override
+  public void requireComment(RecordBatch batch) {
+    List<String> ids = List.of(textOf(batch, 0, 0), textOf(batch, 0, 1));
+    if (naming(ids) != Naming.KNOWN && (!hasNumber || mayBeWeight(batch))) {
+      throw new BadInputException(
+          batch.placeOf(split.location(), 0)
+              + ": "
+              + Comments.doubtAbout('"' + Printable.of(String.join(" ", ids)) + '"'));
+    }
+  }
+
+  private boolean mayBeWeight(RecordBatch batch) {
+    RecordBatch.Column weights = batch.column(2);
+    if (weights.missing[0]) {
+      return true;
+    }
+    var _ = fields.numberIn(batch.bytes(), weights.starts[0], weights.ends[0]);
+    return fields.fault() == LineFields.Fault.NONE;
   }
 
   /** Earlier releases took it for a bad record, which a job may have skipped. */
@@ -151,6 +280,6 @@ final class TextEdgeRecords extends EdgeRecords {
   private static String textOf(RecordBatch batch, int record, int index) {
     int start = batch.column(index).starts[record];
     int length = batch.column(index).ends[record] - start;
-    return new String(batch.bytes(), start, length, StandardCharsets.ISO_8859_1);
+    return new String(batch.bytes(), start, length, StandardCharsets.UTF_8);
   }
 }

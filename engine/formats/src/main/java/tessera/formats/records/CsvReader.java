@@ -163,7 +163,9 @@ final class CsvReader {
                   window.buffer,
                   window.cursor,
                   window.cursor
-                      + (int) Math.min(window.limit - window.cursor, end - window.position()),
+                      + (int)
+                          Math.min(
+                              window.limitOfRecords() - window.cursor, end - window.position()),
                   delimiter,
                   log);
       if (plain > window.cursor) {

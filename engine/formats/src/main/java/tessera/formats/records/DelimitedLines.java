@@ -1,7 +1,11 @@
 package tessera.formats.records;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.core.input.Dialect;
 import tessera.core.input.Dialect.Splitting;
 
@@ -11,6 +15,9 @@ import tessera.core.input.Dialect.Splitting;
  */
 final class DelimitedLines implements LineParser {
   private static final String WHOLE_QUOTES = "no tab within quotes (--csv reads those)";
+
+  private static final String TAB_BEFORE_WEIGHT =
+      "a tab before the weight, as in the first line (--separator tab makes the number part of the target)";
 
   private final Selection selection;
   private final int[] columns;
@@ -24,6 +31,12 @@ final class DelimitedLines implements LineParser {
   private final boolean trim;
   private final boolean unquotes;
   private final boolean refusesCutQuotes;
+
+  /**
+   * Whether the first line has a weight after a tab, and nothing states that all lines have tabs.
+   */
+  private final boolean doubtsSpacedWeights;
+
   private final boolean checksComments;
   private final RecordSink sink;
   private final BadRecordLog log;
@@ -51,6 +64,13 @@ final class DelimitedLines implements LineParser {
             && !input.rules.isEarlier()
             && content.kind() != Content.Kind.LITERAL_PROSE;
     refusesCutQuotes = unquotes && content.areLinks() && splitting != Splitting.BLANKS;
+    doubtsSpacedWeights =
+        splitting == Splitting.TABS_IF_ANY
+            && content.areLinks()
+            && !content.numericIds()
+            && input.split.settings().syntax().lists().isEmpty()
+            && dialect.firstLine().filter(shape -> shape.fields() == 3).isPresent()
+            && content.idPositions().equals(List.of(0, 1));
     checksComments = !input.rules.isEarlier() && sink.checksComments();
     this.log = log;
     this.sink = sink;
@@ -85,11 +105,11 @@ final class DelimitedLines implements LineParser {
       }
       return next;
     }
-    boolean cutsQuotes = refusesCutQuotes && cutsQuotes(text);
-    if (cutsQuotes || !selection.accepts(fields.count)) {
+    String expected = faultOf(text);
+    if (expected != null) {
       // The sink may reject earlier records, which must be logged first.
       batch.flush();
-      log.addText(base + start, cutsQuotes ? WHOLE_QUOTES : selection.layout(), text, start, next);
+      log.addText(base + start, expected, text, start, next);
       return next;
     }
     // In this order, since an empty string in quotes is no null.
@@ -99,6 +119,27 @@ final class DelimitedLines implements LineParser {
     }
     batch.addLine(base + start, start, next, fields);
     return next;
+  }
+
+  /** What the line that was split lacks to be a record, if anything. */
+  private @Nullable String faultOf(byte[] text) {
+    // Quotes around both of just two fields would leave no link.
+    if (refusesCutQuotes && (fields.count > 2 || selection.accepts(1)) && cutsQuotes(text)) {
+      return WHOLE_QUOTES;
+    } else if (doubtsSpacedWeights && fields.count == 2 && endsInNumber(text)) {
+      return TAB_BEFORE_WEIGHT;
+    }
+    return selection.accepts(fields.count) ? null : selection.layout();
+  }
+
+  /** Whether the second field has a space, and a number after the last. */
+  private boolean endsInNumber(byte[] text) {
+    int word = fields.ends[1];
+    while (word > fields.starts[1] && text[word - 1] != ' ') {
+      word--;
+    }
+    return word > fields.starts[1]
+        && Doubts.isDigits(new String(text, word, fields.ends[1] - word, ISO_8859_1));
   }
 
   /** Whether one field only opens a quote, and a later one only closes it. */

@@ -31,6 +31,12 @@ record Doubts(
 
   private static final Pattern PLAIN_WORDS =
       Pattern.compile("[\\p{L}_:$@][\\p{L}\\p{M}\\p{N}_ ()-]*+");
+  private static final Pattern LAST_DIGITS = Pattern.compile("[0-9]+$");
+
+  /** As Hadoop, Spark and Hive name the pieces that they cut a table into. */
+  private static final Pattern PART =
+      Pattern.compile("(?s)(.*/)?(part[-_.]?([mr]-)?[0-9][^/]*|[0-9]+(_[0-9]+)?(\\.[^/]*)?)");
+
   private static final Pattern WHOLE = Pattern.compile("[-+]?[0-9]+(\\.0+)?");
   private static final Pattern OTHER_COMMENT = Pattern.compile("(%|//|;|--)(\\1|\\s)");
   private static final Pattern OPEN_BRACKET = Pattern.compile("(?s).*(\\([^)]*|\\[[^\\]]*)");
@@ -58,7 +64,7 @@ record Doubts(
     return at(fields, content.idPositions());
   }
 
-  private static boolean isDigits(String field) {
+  static boolean isDigits(String field) {
     return FirstLines.isNumber(field) && !Character.isLetter(field.charAt(0));
   }
 
@@ -94,34 +100,24 @@ record Doubts(
   }
 
   /**
-   * With or without a header. A source such as {@code #top} would vanish with its links, but it
-   * would be out of place among URLs or numbers.
+   * With or without a header. A source such as {@code #top} would vanish with its links. Readers
+   * refuse such a line anywhere, except in a crawl, where only the first lines are in doubt.
    */
   void refuseCommentsLikeLinks() {
     Content content = sink.content();
     if (!isFirst
+        || dialect.ids() != Dialect.Ids.URLS
         || !content.areLinks()
         || content.kind() == Kind.REDIRECTS
-        || content.numericIds()
         || !settings.syntax().comment().isEmpty()) {
       return;
     }
-    List<List<String>> records = records().limit(FirstLines.SAMPLED).toList();
-    if (records.stream().map(List::getFirst).allMatch(id -> FirstLines.isUrl(id) || isDigits(id))) {
-      return;
-    }
     head.commentsLikeIds()
-        .filter(line -> sink.naming(fieldsOf(line)) != Naming.KNOWN)
-        .filter(
-            line ->
-                content.kind() == Kind.ROWS
-                    || records.stream().anyMatch(record -> record.size() == fieldsOf(line).size()))
+        .filter(line -> areUrls(fieldsOf(line), content))
         .findFirst()
         .ifPresent(
             line -> {
-              throw refusal(
-                  "the line \"%s\" may be a comment or a record; add --comment '#' if such lines are comments, or else --comment with a character that starts no line"
-                      .formatted(Printable.of(line)));
+              throw refusal(Comments.doubtAbout('"' + Printable.of(line) + '"'));
             });
   }
 
@@ -170,25 +166,32 @@ record Doubts(
     if (delimited && isDeclared()) {
       return true;
     }
-    // Words between blanks are the usual list, so there it takes a line that stands apart.
+    // A part may begin at any link, so there only the name of a column makes a line special.
+    if (!content.areLinks()
+        || (!isFirst && naming == Naming.UNKNOWN && PART.matcher(head.location()).matches())) {
+      return false;
+    }
+    // Words between blanks are the usual list, so there it takes words that do not come again.
     List<String> names = idsOf(first, content);
-    return content.areLinks()
-        && later.stream().flatMap(List::stream).noneMatch(names::contains)
-        && ((delimited && dialect.separator() == '\t')
-            || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord))
-            || (isFirst && !later.isEmpty() && isSpeltApart(names, later)));
+    if ((delimited && dialect.separator() == '\t')
+        || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord))) {
+      return later.stream().flatMap(List::stream).noneMatch(names::contains);
+    }
+    return isFirst && !later.isEmpty() && areAlone(names);
   }
 
   /**
-   * As {@code buyer seller} is above {@code u1 u2}, and {@code Buyer Seller} above small letters.
+   * Whether no later line has any of these words, even with another number at its end, as {@code
+   * u7} has for {@code u1}. One with digits within it, such as a hash, is no name.
    */
-  private boolean isSpeltApart(List<String> names, List<List<String>> later) {
-    List<String> ids =
-        later.stream().flatMap(line -> idsOf(line, sink.content()).stream()).toList();
-    Predicate<String> hasDigit = id -> id.chars().anyMatch(Character::isDigit);
-    Predicate<String> hasCapital = id -> id.chars().anyMatch(Character::isUpperCase);
-    return (names.stream().noneMatch(hasDigit) && ids.stream().allMatch(hasDigit))
-        || (names.stream().allMatch(hasCapital) && ids.stream().noneMatch(hasCapital));
+  private boolean areAlone(List<String> words) {
+    List<String> stems = words.stream().map(Doubts::stemOf).toList();
+    return stems.stream().flatMapToInt(String::chars).noneMatch(Character::isDigit)
+        && records().skip(1).flatMap(List::stream).map(Doubts::stemOf).noneMatch(stems::contains);
+  }
+
+  private static String stemOf(String word) {
+    return LAST_DIGITS.matcher(word).replaceFirst("#");
   }
 
   private boolean startsWithWord(List<String> fields) {
@@ -275,11 +278,6 @@ record Doubts(
     List<String> keys = new ArrayList<>();
     Map<String, String> seconds = new HashMap<>();
     boolean repeats = false;
-    // Where some ids are text and others numbers, the spelling of a number shows nothing.
-    boolean mixed =
-        !sink.content().numericIds()
-            && first.stream()
-                .anyMatch(line -> line.size() == 3 && !FirstLines.isNumber(line.get(1)));
     for (Iterator<List<String>> lines = records().iterator(); lines.hasNext(); ) {
       List<String> line = lines.next();
       boolean isBad =
@@ -289,7 +287,7 @@ record Doubts(
               || (sink.content().numericIds() && !isWhole(line.get(1)));
       if (isBad) {
         continue;
-      } else if (line.size() == 2 || !mayEndInId(line, mixed)) {
+      } else if (line.size() == 2 || !mayEndInId(line)) {
         return;
       }
       String earlier = seconds.put(line.get(0), line.get(1));
@@ -336,9 +334,12 @@ record Doubts(
                             && !lines.get(at).get(2).equals(lines.get(at - 1).get(2))));
   }
 
-  /** An id is spelt as the one before it is, unless that is text after a number. */
-  private static boolean mayEndInId(List<String> line, boolean mixed) {
-    if (isWhole(line.get(0)) && (mixed || !isWhole(line.get(1)))) {
+  /**
+   * Whether a line of three fields may be a key and two ids. Any number is a text id, but one
+   * writer spells its numeric ids alike.
+   */
+  private boolean mayEndInId(List<String> line) {
+    if (!sink.content().numericIds() && isWhole(line.get(0))) {
       return FirstLines.isNumber(line.get(2));
     }
     return isWhole(line.get(1))

@@ -21,7 +21,13 @@ final class EarlierDialect {
     return format.csv()
         ? Dialect.stated(Splitting.CSV, ',')
         : new Dialect(
-            Splitting.BLANKS, format.namedTsv() ? '\t' : ' ', '#', true, true, Optional.empty());
+            Splitting.BLANKS,
+            format.namedTsv() ? '\t' : ' ',
+            '#',
+            true,
+            true,
+            Optional.empty(),
+            Dialect.Ids.OTHER);
   }
 
   static Splitting splitting(

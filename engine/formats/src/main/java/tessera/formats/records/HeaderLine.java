@@ -140,14 +140,26 @@ record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
   }
 
   /**
-   * Whether a later line that equals it is a copy of it. One word may be a job's own record, and so
-   * may the numbers that pandas gives its columns.
+   * Has the window skip later lines that equal it. One word may be a job's own record, and is kept.
+   * Among numbers, those that pandas gives its columns may be a copy or a record.
    */
-  boolean mayBeRepeated(Content content) {
-    return !content.rules().isEarlier()
-        && content.kind() != Content.Kind.LINES
-        && (names.size() > 1 || content.numericIds() || content.isList())
-        && !(content.numericIds() && names.stream().allMatch(FirstLines::isNumber));
+  void watchForCopies(TextWindow window, Split split, Dialect dialect, Content content) {
+    if (text.length == 0
+        || content.rules().isEarlier()
+        || content.kind() == Content.Kind.LINES
+        || (names.size() <= 1 && !content.numericIds() && !content.isList())) {
+      return;
+    }
+    boolean amongNumbers =
+        content.numericIds() || split.dialect().orElse(dialect).ids() == Dialect.Ids.NUMBERS;
+    if (!amongNumbers || !names.stream().allMatch(FirstLines::isNumber)) {
+      window.skipCopiesOf(text);
+    } else if (split.settings().header() != FileInput.Header.AFTER_COMMENTS) {
+      window.refuseCopiesOf(
+          text,
+          "%s: its header %s comes again, as a record or where files were joined; add --header-line after-comments if only the first such line is a header, or else give those files apart"
+              .formatted(split.location(), Printable.quotedLine(text, 0, text.length)));
+    }
   }
 
   /**

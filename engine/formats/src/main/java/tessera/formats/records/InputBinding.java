@@ -3,13 +3,16 @@ package tessera.formats.records;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import tessera.api.FileInput;
 import tessera.core.input.Dialect;
 import tessera.core.input.Split;
@@ -51,9 +54,8 @@ record InputBinding(RecordFiles records, FileInput input, Function<Split, Record
           && split.part().isEmpty()
           && !TYPED.contains(suffix)
           && !split.location().startsWith("generated:")) {
-        String prefix =
-            prefixes.stream().filter(split.location()::startsWith).findFirst().orElse("");
-        Group group = new Group(prefix, suffix, split.settings().syntax().headerLine());
+        Group group =
+            new Group(locationOf(split, prefixes), suffix, split.settings().syntax().headerLine());
         groups.computeIfAbsent(group, _ -> new ArrayList<>()).add(at);
       }
     }
@@ -63,7 +65,30 @@ record InputBinding(RecordFiles records, FileInput input, Function<Split, Record
           .ifPresent(
               dialect -> group.forEach(at -> bound.set(at, bound.get(at).withDialect(dialect))));
     }
-    return bound;
+    return withSamples(bound, prefixes);
+  }
+
+  private static String locationOf(Split split, List<String> prefixes) {
+    return prefixes.stream().filter(split.location()::startsWith).findFirst().orElse("");
+  }
+
+  /**
+   * Of each location's files that are not text, marks the largest, since a first one may have no
+   * rows. Its reader judges it: a group of rows may be more than a driver can hold.
+   */
+  private static List<Split> withSamples(List<Split> splits, List<String> prefixes) {
+    Map<String, Split> longest = new HashMap<>();
+    splits.stream()
+        .filter(split -> split.dialect().isEmpty())
+        .forEach(
+            split ->
+                longest.merge(
+                    locationOf(split, prefixes),
+                    split,
+                    (one, other) -> other.end() > one.end() ? other : one));
+    Set<String> files = longest.values().stream().map(Split::location).collect(Collectors.toSet());
+    splits.replaceAll(split -> files.contains(split.location()) ? split.sampled() : split);
+    return splits;
   }
 
   private Optional<Dialect> dialectOf(List<Split> group) throws IOException {

@@ -29,7 +29,7 @@ public final class Printable {
   }
 
   /** As {@link #quoted}, without the line ending. */
-  static String quotedLine(byte[] text, int start, int end) {
+  public static String quotedLine(byte[] text, int start, int end) {
     int last = end > start && text[end - 1] == '\n' ? end - 1 : end;
     last -= last > start && text[last - 1] == '\r' ? 1 : 0;
     return quoted(text, start, last);

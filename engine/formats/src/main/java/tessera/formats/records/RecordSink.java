@@ -11,6 +11,8 @@ public interface RecordSink {
   /** What a file's first line says of itself, by its names. */
   enum Naming {
     UNKNOWN,
+    /** It is words, of which some but not all are the names of columns. */
+    PARTIAL,
     /** It may be a record, but would be harmful as one if it is a header. */
     DOUBTFUL,
     /** It has the very names of the columns that the sink looks for. */
@@ -99,8 +101,12 @@ public interface RecordSink {
   /**
    * After {@link #select}, for rows or fields between blanks: a parser that may take the plainest
    * lines itself, and that leaves the others to the general one.
+   *
+   * @param headerBytes the length of a line that may be a copy of the header, and so must be left
+   *     to the general parser; or 0
    */
-  default LineParser inFrontOf(LineParser general, Splitting splitting, int comment) {
+  default LineParser inFrontOf(
+      LineParser general, Splitting splitting, int comment, int headerBytes) {
     return general;
   }
 

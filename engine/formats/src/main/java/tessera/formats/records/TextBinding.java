@@ -8,11 +8,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Dialect;
+import tessera.core.input.Dialect.Ids;
 import tessera.core.input.Dialect.Shape;
 import tessera.core.input.Dialect.Splitting;
 import tessera.core.input.Dialect.Trait;
@@ -123,9 +125,10 @@ public final class TextBinding {
     List<String> records = lines.subList(inFirstLine ? 1 : 0, lines.size());
     char separator = separatorOf(header, records);
     Dialect dialect =
-        content.kind() == Kind.ROWS && !format.csv()
-            ? ofRows(separator, header, records)
-            : ofColumns(separator, header, records);
+        (content.kind() == Kind.ROWS && !format.csv()
+                ? ofRows(separator, header, records)
+                : ofColumns(separator, header, records))
+            .withIds(idsIn(header, records, separator));
     Doubts doubts = new Doubts(head, dialect, settings, sink, isFirst);
     if (!statesHeader()) {
       doubts.check(isDetected(lines, separator));
@@ -259,7 +262,35 @@ public final class TextBinding {
   private Dialect dialect(
       Splitting splitting, char separator, int comment, boolean quotes, boolean padded) {
     Shape shape = shapeIn(separator, comment).orElse(new Shape(0, List.of()));
-    return new Dialect(splitting, separator, comment, quotes, padded, Optional.of(shape));
+    return new Dialect(
+        splitting, separator, comment, quotes, padded, Optional.of(shape), Ids.OTHER);
+  }
+
+  /** Leaves out lines that may be headers, which are judged by what the others have. */
+  private Ids idsIn(Optional<String> header, List<String> records, char separator) {
+    List<List<String>> lines =
+        records.stream()
+            .filter(line -> !header.equals(Optional.of(line)))
+            .map(line -> fieldsOf(line, separator))
+            .filter(
+                fields ->
+                    sink.naming(FirstLines.at(fields, content.idPositions()))
+                        == RecordSink.Naming.UNKNOWN)
+            .toList();
+    Predicate<List<String>> hasUrl = fields -> Doubts.areUrls(fields, content);
+    if (lines.stream().anyMatch(hasUrl)
+        && lines.stream().filter(fields -> fields.size() > 1).allMatch(hasUrl)) {
+      return Ids.URLS;
+    }
+    return lines.stream()
+            .flatMap(fields -> FirstLines.at(fields, content.idPositions()).stream())
+            .anyMatch(Doubts::isDigits)
+        ? Ids.NUMBERS
+        : Ids.OTHER;
+  }
+
+  private List<String> fieldsOf(String line, int separator) {
+    return FirstLines.fieldsOf(line, content.kind() == Kind.ROWS ? ' ' : separator);
   }
 
   /** R quotes all names, and those fields that are not numbers. */
@@ -301,7 +332,7 @@ public final class TextBinding {
 
   private Shape shapeOf(String line, int separator) {
     boolean rows = content.kind() == Kind.ROWS;
-    List<String> fields = FirstLines.fieldsOf(line, rows ? ' ' : separator);
+    List<String> fields = fieldsOf(line, separator);
     List<Trait> traits = new ArrayList<>();
     if (STARTS_QUOTED.matcher(line).matches()) {
       traits.add(Trait.QUOTED);

@@ -99,7 +99,8 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
   }
 
   private static Dialect words(char comment) {
-    return new Dialect(Splitting.BLANKS, ' ', comment, false, true, Optional.empty());
+    return new Dialect(
+        Splitting.BLANKS, ' ', comment, false, true, Optional.empty(), Dialect.Ids.OTHER);
   }
 
   private void parse(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
@@ -186,9 +187,7 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
     }
     Dialect dialect = reading.dialect;
     Content content = sink.content();
-    if (header.mayBeRepeated(content)) {
-      window.skipCopiesOf(header.text());
-    }
+    header.watchForCopies(window, split, dialect, content);
     List<Schema.Field> fields =
         header.names().stream().map(name -> new Schema.Field(name, ValueType.TEXT, "")).toList();
     Schema.Format format = dialect.isCsv() ? Schema.Format.CSV : Schema.Format.TEXT;
@@ -208,12 +207,15 @@ record TextFormat(Compression compression, boolean csv, boolean namedTsv, boolea
               : dialect.splitting();
       LineParser parser =
           sink.lineParser(splitting, dialect.comment(), log)
+              .map(window::withoutCopies)
               .orElseGet(
                   () ->
                       sink.inFrontOf(
-                          new DelimitedLines(selection, splitting, dialect, input, sink, log),
+                          window.withoutCopies(
+                              new DelimitedLines(selection, splitting, dialect, input, sink, log)),
                           splitting,
-                          dialect.comment()));
+                          dialect.comment(),
+                          window.headerBytes()));
       window.parseLines(end, parser, log);
     }
   }

@@ -64,10 +64,10 @@ final class TextRows {
 
   /** Hands over the lines that begin before {@code end}. */
   void read(long end) throws IOException {
-    LineParser general = (_, start, limit, _) -> readWholeLines(start, limit);
+    LineParser general = window.withoutCopies((_, start, limit, _) -> readWholeLines(start, limit));
     LineParser wholeLines =
         (separator == ' ' || separator == '\t') && stated != Splitting.TABS_IF_ANY
-            ? sink.inFrontOf(general, stated, comment)
+            ? sink.inFrontOf(general, stated, comment, window.headerBytes())
             : general;
     while (window.position() < end && hasText()) {
       batch.borrow(window.buffer);

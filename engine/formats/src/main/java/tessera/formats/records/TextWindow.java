@@ -47,6 +47,11 @@ final class TextWindow {
    */
   private byte[] header = {};
 
+  private Optional<String> refusalOfCopies = Optional.empty();
+
+  /** Up to where in the whole text there is known to be no such copy. */
+  private long searchedTo;
+
   /** Where the buffer's first byte lies in the whole text. */
   private long base;
 
@@ -102,25 +107,75 @@ final class TextWindow {
   /** The same for those that are whole in the buffer. There must be one. */
   void parseHeldLines(long end, LineParser parser) {
     int last = end - base < limit ? endOfLine((int) (end - base - 1)) : limit;
-    while (cursor < last) {
-      int stop = header.length == 0 ? last : findHeader(last);
-      if (stop > cursor) {
-        parser.parse(buffer, cursor, stop, base);
-      }
-      cursor = stop < last ? endOfLine(stop) : last;
-    }
+    parser.parse(buffer, cursor, last, base);
+    cursor = last;
   }
 
-  /** Leaves out lines that repeat the header, as where files were joined. */
+  /** Looks out for lines that repeat the header, as where files were joined. */
   void skipCopiesOf(byte[] line) {
     header = line;
+  }
+
+  /** The same for a header that may as well be a record: such a line ends the read. */
+  void refuseCopiesOf(byte[] line, String refusal) {
+    header = line;
+    refusalOfCopies = Optional.of(refusal);
+  }
+
+  /** Without its line break, or 0 if copies are not looked for. */
+  int headerBytes() {
+    return header.length;
+  }
+
+  /** A parser of this window's lines that is given no copy of the header. */
+  LineParser withoutCopies(LineParser parser) {
+    if (header.length == 0) {
+      return parser;
+    }
+    return new LineParser() {
+      @Override
+      public void parse(byte[] text, int start, int end, long offset) {
+        for (int line = start; line < end; ) {
+          int copy = findHeader(line, end);
+          if (copy > line) {
+            parser.parse(text, line, copy, offset);
+          }
+          line = copy < end ? skipCopy(copy) : end;
+        }
+      }
+
+      @Override
+      public void finish() {
+        parser.finish();
+      }
+    };
   }
 
   /** Skips the whole line at the cursor if it is such a copy. */
   boolean skipRepeatedHeader() {
     boolean repeated = header.length > 0 && isHeader(cursor);
-    cursor = repeated ? endOfLine(cursor) : cursor;
+    cursor = repeated ? skipCopy(cursor) : cursor;
     return repeated;
+  }
+
+  private int skipCopy(int line) {
+    if (refusalOfCopies.isPresent()) {
+      throw new BadInputException(refusalOfCopies.get());
+    }
+    return endOfLine(line);
+  }
+
+  /**
+   * Where the whole lines ahead end, or the first of them that is a {@linkplain #refuseCopiesOf
+   * refused copy}, which would pass for a record.
+   */
+  int limitOfRecords() {
+    if (refusalOfCopies.isEmpty()) {
+      return limit;
+    } else if (position() >= searchedTo) {
+      searchedTo = base + findHeader(cursor, limit);
+    }
+    return (int) (searchedTo - base);
   }
 
   /** Whether too little of the line at the cursor is in the buffer to tell. */
@@ -131,8 +186,8 @@ final class TextWindow {
   }
 
   /** Few lines have the header's first letters, so this costs less than a look at each line. */
-  private int findHeader(int last) {
-    for (int line = cursor; line < last; ) {
+  private int findHeader(int first, int last) {
+    for (int line = first; line < last; ) {
       int letter = ByteSearch.indexOfStart(buffer, line, last, header);
       if (letter >= last) {
         break;

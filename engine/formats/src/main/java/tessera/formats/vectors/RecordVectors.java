@@ -72,7 +72,8 @@ final class RecordVectors implements RecordSink {
   }
 
   @Override
-  public LineParser inFrontOf(LineParser general, Splitting splitting, int comment) {
+  public LineParser inFrontOf(
+      LineParser general, Splitting splitting, int comment, int headerBytes) {
     return VectorLayout.parserOf(layout.lines(), general);
   }
 

@@ -236,7 +236,8 @@ record VectorLayout(VectorColumns columns, int fields, Lines lines, List<String>
     }
 
     @Override
-    public LineParser inFrontOf(LineParser general, Splitting splitting, int comment) {
+    public LineParser inFrontOf(
+        LineParser general, Splitting splitting, int comment, int headerBytes) {
       isDelimited = splitting != Splitting.BLANKS;
       return parserOf(kind, general);
     }

@@ -1,6 +1,7 @@
 package tessera.graph.input;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,8 @@ final class BatchDoubts {
   private static final Pattern PART =
       Pattern.compile(
           "(?i)(?<![a-z])(?:part|shard|chunk|bucket)(?![a-z]|[-_]?1\\d{9})|^data_(?=\\d{1,5}$)");
+
+  private static final Pattern NUMBERED_WORD = Pattern.compile("\\p{L}+\\d+");
 
   private BatchDoubts() {}
 
@@ -127,6 +130,34 @@ final class BatchDoubts {
       }
     }
     return byShape.values().stream().filter(alike -> !areCounted(alike)).findFirst();
+  }
+
+  /**
+   * Two files of one batch and directory that differ in a word with a number joined to it, as
+   * {@code links_v2} does from {@code links_v1} and {@code links}. Such a number need not count
+   * parts.
+   */
+  static Optional<List<BatchPath>> numberedAmong(List<BatchPath> batch) {
+    Map<List<String>, BatchPath> firstOfDirectory = new HashMap<>();
+    for (BatchPath file : batch) {
+      List<String> names = file.names();
+      if (!names.getLast().contains(BatchPath.RANDOM_ID)) {
+        BatchPath first =
+            firstOfDirectory.computeIfAbsent(names.subList(0, names.size() - 1), _ -> file);
+        if (!numberedWordsOf(first).equals(numberedWordsOf(file))) {
+          return Optional.of(List.of(first, file));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static List<String> numberedWordsOf(BatchPath file) {
+    return NUMBERED_WORD
+        .matcher(beforePart(file.names().getLast()))
+        .results()
+        .map(MatchResult::group)
+        .toList();
   }
 
   private static boolean areCounted(List<BatchPath> alike) {

@@ -105,7 +105,11 @@ public record ChangeBatches(List<List<Split>> batches, Optional<String> note) {
       String key = firstDay.isEmpty() ? NONE : DAY;
       List<List<BatchPath>> batches = batchesBy(key);
       for (int at = 0; at < batches.size(); at++) {
-        List<BatchPath> uncounted = BatchDoubts.uncountedAmong(batches.get(at)).orElse(List.of());
+        List<BatchPath> batch = batches.get(at);
+        List<BatchPath> uncounted =
+            BatchDoubts.uncountedAmong(batch)
+                .or(() -> BatchDoubts.numberedAmong(batch))
+                .orElse(List.of());
         if (!uncounted.isEmpty()) {
           BatchPath one = uncounted.getFirst();
           throw doubt(one, uncounted.getLast(), one.names().size() - 1);

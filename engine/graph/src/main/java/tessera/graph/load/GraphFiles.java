@@ -185,9 +185,12 @@ public record GraphFiles(
     for (String path : changes.paths()) {
       FileInput files = edges.withLocations(List.of(path));
       List<Split> changed =
-          changes.since().isPresent()
-              ? reader.splitAdded(files, changes.since().get(), splitBytes)
-              : bind(EDGES, files, splitUnlessEmpty(reader, files, splitBytes));
+          bind(
+              EDGES,
+              files,
+              changes.since().isPresent()
+                  ? reader.splitAdded(files, changes.since().get(), splitBytes)
+                  : splitUnlessEmpty(reader, files, splitBytes));
       batchesOfPaths.add(
           store.rules().isEarlier()
               ? ChangeBatches.whole(changed)
