@@ -62,9 +62,10 @@ public record RoundCommand(
   }
 
   /**
-   * The same with other names for its files, since a store may yet finish one that was given up.
+   * The same for another run of a kernel, whose files need other names: the first may yet finish
+   * its own.
    */
-  public RoundCommand forSecondRun() {
+  public RoundCommand forRun(String infix) {
     return new RoundCommand(
         round,
         numbered,
@@ -72,7 +73,7 @@ public record RoundCommand(
         argument,
         shared,
         partPrefix,
-        "-again" + partSuffix,
+        infix + partSuffix,
         writingRound,
         repeat);
   }

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import tessera.api.Input;
 import tessera.core.kernel.kept.Keeper;
+import tessera.core.kernel.loan.LendableInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.published.ShardReader;
 import tessera.core.step.InputTable;
@@ -78,6 +79,11 @@ public interface KernelInput extends InputTable {
   interface Views {
     /** The kernel's partition, of the type that the table's handle names. Asked for once a run. */
     Object view(KernelRun run);
+
+    /** Present if other workers can run some kernels on a partition of it. */
+    default Optional<LendableInput> lendable() {
+      return Optional.empty();
+    }
 
     /** Carries the values that kernels send through their views, if they can send any. */
     default Optional<PreparedExchange> exchange() {

@@ -1,5 +1,6 @@
 package tessera.core.kernel;
 
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Aggregate;
@@ -21,6 +22,7 @@ import tessera.api.State;
 import tessera.api.Table;
 import tessera.api.VectorTable;
 import tessera.core.job.RoundCommand;
+import tessera.core.kernel.loan.LendableInput;
 import tessera.core.kernel.view.DoubleView;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.kernel.view.LongView;
@@ -68,21 +70,21 @@ record KernelPartition(
   public LongTable.View of(LongTable table) {
     return views[table.index()] instanceof LongView view
         ? view
-        : keep(table.index(), new LongView(run, table));
+        : keep(table.index(), new LongView(onOwner(), table));
   }
 
   @Override
   public DoubleTable.View of(DoubleTable table) {
     return views[table.index()] instanceof DoubleView view
         ? view
-        : keep(table.index(), new DoubleView(run, table));
+        : keep(table.index(), new DoubleView(onOwner(), table));
   }
 
   @Override
   public VectorTable.View of(VectorTable table) {
     return views[table.index()] instanceof VectorView view
         ? view
-        : keep(table.index(), new VectorView(run, table));
+        : keep(table.index(), new VectorView(onOwner(), table));
   }
 
   @Override
@@ -93,7 +95,7 @@ record KernelPartition(
     }
     return views[table.index()] instanceof RowView<?> view
         ? (RowView<A>) view
-        : keep(table.index(), new RowView<>(run, table));
+        : keep(table.index(), new RowView<>(onOwner(), table));
   }
 
   @Override
@@ -101,14 +103,14 @@ record KernelPartition(
   public <K, V> ObjectTable.View<K, V> of(ObjectTable<K, V> table) {
     return views[table.index()] instanceof ObjectView<?, ?> view
         ? (ObjectView<K, V>) view
-        : keep(table.index(), new ObjectView<>(run, table));
+        : keep(table.index(), new ObjectView<>(onOwner(), table));
   }
 
   @Override
   public Mailbox.View of(Mailbox mailbox) {
     return views[mailbox.index()] instanceof MailView view
         ? view
-        : keep(mailbox.index(), new MailView(run, mailbox));
+        : keep(mailbox.index(), new MailView(onOwner(), mailbox));
   }
 
   private <T> T keep(int at, T view) {
@@ -123,7 +125,24 @@ record KernelPartition(
     run.beginRepeatableEffect();
     int at = views.length - runner.inputs.size() + input.index();
     Object view = views[at];
-    return (V) (view != null ? view : keep(at, runner.inputs.get(input.index()).view(run)));
+    return (V) (view != null ? view : keep(at, viewOf(input.index())));
+  }
+
+  private Object viewOf(int input) {
+    KernelInput.Views held = runner.inputs.get(input);
+    Optional<LendableInput> lendable = held.lendable();
+    if (lendable.isEmpty()) {
+      return held.view(onOwner());
+    }
+    return run.borrowed()
+        .map(loan -> lendable.get().view(run, column -> loan.column(input, column)))
+        .orElseGet(() -> held.view(run));
+  }
+
+  private KernelRun onOwner() {
+    run.checkRunning();
+    run.requireOwner();
+    return run;
   }
 
   @Override
@@ -143,14 +162,12 @@ record KernelPartition(
 
   @Override
   public <T> T get(Broadcast<T> broadcast) {
-    run.checkRunning();
-    return runner.broadcasts.get(broadcast, run);
+    return runner.broadcasts.get(broadcast, onOwner());
   }
 
   @Override
   public <T> T get(Replica<T> replica) {
-    run.checkRunning();
-    return runner.replicas.get(replica, run.thread());
+    return runner.replicas.get(replica, onOwner().thread());
   }
 
   @Override

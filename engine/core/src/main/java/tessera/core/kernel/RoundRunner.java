@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Derived;
 import tessera.api.Input;
 import tessera.api.Keys;
@@ -27,6 +28,10 @@ import tessera.api.Table;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundCommand;
 import tessera.core.kernel.kept.Keeper;
+import tessera.core.kernel.loan.LendableInput;
+import tessera.core.kernel.loan.Lender;
+import tessera.core.kernel.loan.LentData;
+import tessera.core.kernel.loan.LoanRequest;
 import tessera.core.kernel.output.PartFactory;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.published.RowCollector;
@@ -72,10 +77,13 @@ public final class RoundRunner {
   private final Map<Integer, Long> sharedHashes = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
   private final List<KernelInput> loaded;
-  private final int worker;
+  final int worker;
   private final KeptTables kept;
   private final BuiltTables built;
   private final AtomicLong rounds = new AtomicLong();
+
+  /** That of the latest pass whose partitions could be lent. */
+  private volatile @Nullable Lender lender;
 
   private record DerivedAt(int index, int partition) {}
 
@@ -189,6 +197,30 @@ public final class RoundRunner {
     return new RoundStep(this, common, own);
   }
 
+  /** Empty unless it is a pass that may write files, and there is something to lend. */
+  Optional<Lender> beginLending(RoundCommand command) {
+    if (command.numbered()
+        || placement.workers() == 1
+        || job.declaredOutput().isEmpty()
+        || job.heldLines().findAny().isPresent()) {
+      return Optional.empty();
+    }
+    Map<Integer, LendableInput> lendable = new TreeMap<>();
+    for (int index = 0; index < inputs.size(); index++) {
+      int input = index;
+      inputs.get(input).lendable().ifPresent(each -> lendable.put(input, each));
+    }
+    lender =
+        lendable.isEmpty()
+            ? null
+            : new Lender(
+                command.partSuffix(),
+                partitions,
+                new LentData(tables, lendable),
+                threadContexts.size());
+    return Optional.ofNullable(lender);
+  }
+
   void countRound() {
     rounds.incrementAndGet();
   }
@@ -215,6 +247,11 @@ public final class RoundRunner {
     int input = request.length < Integer.BYTES ? -1 : ~in.getInt(0);
     if (~input == Replicas.REQUEST) {
       return replicas.answer(in.position(Integer.BYTES));
+    } else if (~input == LoanRequest.MARK) {
+      Lender lending = lender;
+      return lending == null
+          ? new byte[0]
+          : lending.answer(LoanRequest.decode(in.position(Integer.BYTES)));
     } else if (input >= 0 && input < inputs.size()) {
       return loaded.get(input).answer(in.position(Integer.BYTES));
     }

@@ -24,7 +24,11 @@ import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundCommand.Call;
 import tessera.core.job.RoundCommand.CallList;
 import tessera.core.job.RoundReport;
+import tessera.core.kernel.loan.Borrower;
+import tessera.core.kernel.loan.Lender;
+import tessera.core.kernel.loan.Loan;
 import tessera.core.kernel.output.PartitionParts;
+import tessera.core.kernel.output.PartitionParts.Attempt;
 import tessera.core.kernel.output.Receipts;
 import tessera.core.kernel.output.Stragglers;
 import tessera.core.kernel.view.KernelRun;
@@ -55,6 +59,7 @@ final class RoundStep implements Step {
   private final RoundCommand command;
   private final Optional<Receipts.OfPass> receipts;
   private final Stragglers stragglers = new Stragglers();
+  private final Optional<Lender> lender;
 
   /** Outside requests by partition and then service, each list in the order of arrival. */
   private final Map<Integer, Map<Integer, List<Call>>> calls = new TreeMap<>();
@@ -96,6 +101,7 @@ final class RoundStep implements Step {
             .receipts()
             .begin(command, () -> runner.hashOfUnsaved(command))
             .filter(_ -> runner.job.declaredOutput().isPresent());
+    lender = runner.beginLending(command);
     busy = new AtomicIntegerArray(runner.threadContexts.size());
     List<Call> arrived = own.length == 0 ? List.of() : Wire.decode(CallList.class, own).calls();
     for (Call call : arrived) {
@@ -120,10 +126,16 @@ final class RoundStep implements Step {
           serving ? this::serve : bodyOf(runner.job.allKernels().get(command.kernel()));
       phase =
           serving ? "serving" : "in kernel " + runner.job.allKernels().get(command.kernel()).name();
+      TaskThreads.Work endRound =
+          (thread, index) -> runner.threadContexts.get(index).endRound(thread);
       threads.forEach(
           partitions.length,
-          (thread, item) -> runTask(body, partitions[item], thread),
-          (thread, index) -> runner.threadContexts.get(index).endRound(thread));
+          (thread, item) -> runUnlessLent(body, partitions[item], thread),
+          endRound);
+      if (lender.filter(own -> own.hasLent() || own.mayBorrow()).isPresent()) {
+        threads.forEach(
+            threads.count(), (thread, _) -> share(body, lender.get(), thread), endRound);
+      }
       runner.tables.sharedReads().clear();
       phase = "sending updates";
       for (OwnedTable<?> table : runner.tables.all()) {
@@ -178,18 +190,52 @@ final class RoundStep implements Step {
     }
   }
 
-  private void runTask(Consumer<Partition> body, int index, TaskThread thread) {
+  private void runUnlessLent(Consumer<Partition> body, int index, TaskThread thread) {
+    if (lender.isEmpty()) {
+      runTask(body, index, thread, Optional.empty());
+    } else {
+      lender
+          .get()
+          .claim(index, thread)
+          .ifPresent(task -> runTask(body, index, thread, Optional.of(task)));
+    }
+  }
+
+  /** Once this worker has no partition left to begin: sees its loans through, and then borrows. */
+  private void share(Consumer<Partition> body, Lender own, TaskThread thread) {
+    for (var task = own.reclaim(thread); task.isPresent(); task = own.reclaim(thread)) {
+      runTask(body, task.get().partition, thread, task);
+    }
+    var borrower = new Borrower(command.partSuffix(), runner.placement, runner.worker, own, thread);
+    for (boolean useful = own.mayBorrow(); useful; ) {
+      Optional<Loan> loan = borrower.next();
+      useful = loan.isPresent() && runBorrowed(body, loan.get(), borrower, thread);
+    }
+  }
+
+  private void runTask(
+      Consumer<Partition> body, int index, TaskThread thread, Optional<Lender.Task> task) {
     Accumulators ofThread =
         accumulatorsByThread.computeIfAbsent(thread.index(), _ -> new Accumulators(runner.job));
     Optional<Receipts.Receipt> done = receipts.flatMap(all -> all.find(index));
     if (done.isPresent()) {
-      ofThread.add(done.get().aggregates());
-      committedParts.putAll(done.get().parts());
-    } else if (!runKernel(body, index, thread, ofThread, /* second= */ false)) {
+      if (counts(task, /* hasFiles= */ true)) {
+        add(done.get(), ofThread);
+      }
+    } else if (!runKernel(body, index, thread, ofThread, task, Attempt.FIRST)) {
       LOG.info(
           "the store was slow to take the output of partition {}, so it is written again", index);
-      var _ = runKernel(body, index, thread, ofThread, /* second= */ true);
+      var _ = runKernel(body, index, thread, ofThread, task, Attempt.SECOND);
     }
+  }
+
+  private static boolean counts(Optional<Lender.Task> task, boolean hasFiles) {
+    return task.isEmpty() || task.get().finish(hasFiles);
+  }
+
+  private void add(Receipts.Receipt done, Accumulators to) {
+    to.add(done.aggregates());
+    committedParts.putAll(done.parts());
   }
 
   /** Returns false if it was given up as a straggler, and has left nothing. */
@@ -198,21 +244,22 @@ final class RoundStep implements Step {
       int index,
       TaskThread thread,
       Accumulators ofThread,
-      boolean second) {
+      Optional<Lender.Task> task,
+      Attempt attempt) {
     Accumulators accumulators = command.numbered() ? ofThread : new Accumulators(runner.job);
     ThreadContext context = runner.threadContexts.get(thread.index());
     KernelRun run = new KernelRun(index, thread, runner.tables, context, runner.illegalCall);
-    PartitionParts files = new PartitionParts(runner.parts, command, run, stragglers, second);
-    busy.setRelease(thread.index(), index + 1);
+    PartitionParts files = new PartitionParts(runner.parts, command, run, stragglers, attempt);
+    if (task.isPresent()) {
+      run.competeWith(task.get());
+      task.get().watch(files::writtenBytes);
+    }
     long startNanos = thread.nowNanos();
     try (files) {
-      thread.at(command.label() + ", partition " + index);
-      MainLines lines = new MainLines(runner, run, files);
-      Object[] views = new Object[runner.tables.all().size() + runner.inputs.size()];
-      body.accept(new KernelPartition(runner, command, run, accumulators, lines::of, views));
-      lines.finish(accumulators);
-      run.checkHandedOver();
-      context.endKernel();
+      write(body, run, files, accumulators);
+      if (!counts(task, !files.isEmpty())) {
+        return true;
+      }
       Optional<RoundReport> forReceipt =
           receipts
               .filter(_ -> !files.isEmpty() && !run.changesTables())
@@ -233,7 +280,10 @@ final class RoundStep implements Step {
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
-      if (files.failure().orElse(null) instanceof Stragglers.GivenUp && !run.changesTables()) {
+      if (run.isDropped()) {
+        return true;
+      } else if (files.failure().orElse(null) instanceof Stragglers.GivenUp
+          && !run.changesTables()) {
         context.endKernel();
         return false;
       }
@@ -243,6 +293,63 @@ final class RoundStep implements Step {
       addCost(index, thread.nowNanos() - startNanos);
       busy.setRelease(thread.index(), 0);
     }
+  }
+
+  /**
+   * Returns whether this thread should borrow again. Whatever goes wrong, the owner runs the kernel
+   * itself, and reports what it meets.
+   */
+  private boolean runBorrowed(
+      Consumer<Partition> body, Loan loan, Borrower borrower, TaskThread thread) {
+    Optional<Receipts.Receipt> done = receipts.flatMap(all -> all.find(loan.partition));
+    if (done.isPresent()) {
+      var _ = loan.finish(done.get());
+      return true;
+    }
+    ThreadContext context = runner.threadContexts.get(thread.index());
+    KernelRun run =
+        new KernelRun(loan.partition, thread, runner.tables, context, runner.illegalCall);
+    run.competeWith(loan);
+    Accumulators accumulators = new Accumulators(runner.job);
+    PartitionParts files =
+        new PartitionParts(runner.parts, command, run, stragglers, Attempt.BORROWED);
+    Receipts.Receipt result;
+    try (files) {
+      write(body, run, files, accumulators);
+      result =
+          new Receipts.Receipt(accumulators.report(), files.commit(IllegalStateException::new));
+    } catch (Aborted e) {
+      throw e;
+    } catch (Throwable e) {
+      LOG.info("partition {} goes back to its owner: {}", loan.partition, e.toString());
+      return loan.handBack();
+    } finally {
+      run.end();
+      busy.setRelease(thread.index(), 0);
+      borrower.ended(loan, files.writtenBytes());
+    }
+    if (loan.finish(result)) {
+      LOG.info("wrote the output of partition {} for worker {}", loan.partition, loan.lender);
+      receipts
+          .filter(_ -> !files.isEmpty() && files.areWorthAReceipt())
+          .ifPresent(all -> all.write(loan.partition, result.aggregates(), result.parts()));
+    }
+    return true;
+  }
+
+  /** Runs the kernel, and hands the store all of its files. */
+  private void write(
+      Consumer<Partition> body, KernelRun run, PartitionParts files, Accumulators accumulators) {
+    TaskThread thread = run.thread();
+    busy.setRelease(thread.index(), run.partition() + 1);
+    thread.at(command.label() + ", partition " + run.partition());
+    MainLines lines = new MainLines(runner, run, files);
+    Object[] views = new Object[runner.tables.all().size() + runner.inputs.size()];
+    body.accept(new KernelPartition(runner, command, run, accumulators, lines::of, views));
+    lines.finish(accumulators);
+    run.checkHandedOver();
+    runner.threadContexts.get(thread.index()).endKernel();
+    files.endWriting();
   }
 
   private void addCost(int partition, long nanos) {
@@ -293,6 +400,7 @@ final class RoundStep implements Step {
       runner.illegalCall.check();
       Accumulators total = new Accumulators(runner.job);
       accumulatorsByThread.values().forEach(total::add);
+      lender.ifPresent(own -> own.borrowed().forEach(done -> add(done, total)));
       committedParts.forEach(total::addPart);
       total.replies.putAll(replies);
       runner.tables.all().forEach(total::addTable);

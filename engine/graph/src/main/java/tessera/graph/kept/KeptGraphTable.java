@@ -16,6 +16,7 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
 import tessera.core.kernel.kept.Keeper;
 import tessera.core.kernel.kept.KeptReader;
+import tessera.core.kernel.loan.LendableInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.published.ShardReader;
 import tessera.core.spi.FileStore;
@@ -236,6 +237,11 @@ public final class KeptGraphTable implements KernelInput {
     /** For use outside any kernel. */
     Graph.View view(int partition, TaskThread thread) {
       return view(KernelRun.withoutTables(partition, thread, placement, worker));
+    }
+
+    @Override
+    public Optional<LendableInput> lendable() {
+      return views.lendable();
     }
 
     @Override

@@ -3,7 +3,9 @@ package tessera.graph.load;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.graph.rows.RowOutput;
@@ -30,6 +32,18 @@ public interface RowSource {
   default long distributeHosts(Stages stages) throws IOException {
     throw new IllegalStateException("numbers have no hosts");
   }
+
+  /** In the driver, after {@link #scan}: where the vertices' names are, if they have any. */
+  default Optional<Names> names() throws IOException {
+    return Optional.empty();
+  }
+
+  /**
+   * A stage whose results are the names of consecutive ids.
+   *
+   * @param firstIds by task
+   */
+  record Names(Stage stage, long[] firstIds) {}
 
   /**
    * On a worker, once: defines its kinds of stage.

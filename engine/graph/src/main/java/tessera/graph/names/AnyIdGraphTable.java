@@ -241,7 +241,7 @@ public final class AnyIdGraphTable implements KernelInput {
                 .under(store.rules())
                 .normalizingIf(speller.dictionary.layout.form() == NameForm.NORMAL),
             store);
-    return new TextIds(speller, edges.keysOf(run.partition()), run, listed);
+    return new TextIds(speller, edges, run, listed);
   }
 
   private SplitRead.Outcome readList(SplitRead task, ChunkWriter writer, TaskThread thread)
@@ -277,6 +277,12 @@ public final class AnyIdGraphTable implements KernelInput {
     @Override
     public Scanned scan(Stages stages) throws IOException {
       return pages.scan(stages);
+    }
+
+    @Override
+    public Optional<Names> names() throws IOException {
+      Numbering numbering = pages.names.numbering;
+      return Optional.of(new Names(numbering.buckets(), numbering.firstIds()));
     }
 
     @Override

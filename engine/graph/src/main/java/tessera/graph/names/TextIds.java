@@ -19,6 +19,7 @@ import tessera.api.PublishedInput;
 import tessera.api.Row;
 import tessera.core.input.Split;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.table.KeyRanges;
 import tessera.core.table.dense.DenseKeys;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.ReadSummary;
@@ -38,16 +39,16 @@ public final class TextIds implements VertexIds, Import.Names {
 
   private final Speller speller;
   private final Dictionary dictionary;
-  private final DenseKeys own;
+  private final KeyRanges ranges;
   private final KernelRun run;
   private final ListedIds listed;
   private final SortKeys sortKeys = new SortKeys();
   private final UnwritableIds unwritable = new UnwritableIds();
 
-  TextIds(Speller speller, DenseKeys own, KernelRun run, ListedIds listed) {
+  TextIds(Speller speller, KeyRanges ranges, KernelRun run, ListedIds listed) {
     this.speller = speller;
     dictionary = speller.dictionary;
-    this.own = own;
+    this.ranges = ranges;
     this.run = run;
     this.listed = listed;
   }
@@ -87,6 +88,8 @@ public final class TextIds implements VertexIds, Import.Names {
     }
     // A list of vertices is in the order of their numbers, so a name is sought among this
     // partition's.
+    run.requireOwner();
+    DenseKeys own = ranges.keysOf(run.partition());
     return id.matches("[0-9]{1,19}")
         ? OptionalLong.of(Long.parseUnsignedLong(id))
         : IntStream.range(0, own.count())

@@ -22,6 +22,7 @@ import tessera.graph.VertexIds;
 import tessera.graph.exchange.Changes;
 import tessera.graph.exchange.Content;
 import tessera.graph.exchange.Scatter;
+import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.Vertices;
 import tessera.graph.rows.RowCursor;
@@ -77,11 +78,13 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
 
   @Override
   public RowCursor rows() throws IOException {
+    run.requireOwner();
     return views.rowsOf(run.partition()).open(run.thread());
   }
 
   @Override
   public LocalFile derivedFile() {
+    run.requireOwner();
     return views.local.derivedFile();
   }
 
@@ -125,6 +128,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       throw new IllegalArgumentException(
           Long.toUnsignedString(id) + " is not a vertex of partition " + run.partition());
     }
+    run.requireOwner();
     partition.forEachEdge(vertex, visitor);
   }
 
@@ -135,18 +139,18 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
 
   @Override
   public long targetAt(int index, long position) {
-    return partition.followed().target(index, position);
+    return followed().target(index, position);
   }
 
   @Override
   public double weightAt(int index, long position) {
-    return partition.followed().weight(index, position);
+    return followed().weight(index, position);
   }
 
   @Override
   public void copyEdges(int index, long[] targets, double[] weights, int at) {
     run.thread().checkAborted();
-    partition.followed().copyEdges(index, targets, weights, at);
+    followed().copyEdges(index, targets, weights, at);
   }
 
   @Override
@@ -325,6 +329,11 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
     for (int vertex = from; vertex < to; vertex++) {
       visitor.accept(cursor.at(vertex));
     }
+  }
+
+  private CsrEdges followed() {
+    run.requireOwner();
+    return partition.followed();
   }
 
   private VertexCursor cursor() {

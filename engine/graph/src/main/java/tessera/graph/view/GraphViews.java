@@ -16,6 +16,7 @@ import tessera.api.RowTable;
 import tessera.api.Table;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.PreparedExchange;
+import tessera.core.kernel.loan.LendableInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.NumberTable;
@@ -100,6 +101,13 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
   @Override
   public Graph.View view(KernelRun run) {
     return new GraphView(this, graph, local.partition(run.partition()), run, ids.apply(run));
+  }
+
+  @Override
+  public Optional<LendableInput> lendable() {
+    return Optional.of(
+        new LentVertices(
+            local, (partition, run) -> new GraphView(this, graph, partition, run, ids.apply(run))));
   }
 
   @Override

@@ -11,7 +11,7 @@ final class VertexColumn {
 
   private final KernelRun run;
   private final NumberTable table;
-  private final DensePartition dense;
+
   private final Merger merger;
   private final long[] frozen;
   private int[] vertices = new int[0];
@@ -22,9 +22,9 @@ final class VertexColumn {
   VertexColumn(NumberTable table, KernelRun run) {
     this.run = run;
     this.table = table;
-    dense = table.dense(run.partition());
+
     merger = table.merger();
-    frozen = dense.frozen();
+    frozen = run.frozen(table);
   }
 
   Merger merger() {
@@ -70,6 +70,7 @@ final class VertexColumn {
       return;
     }
     run.beginFlush();
+    DensePartition dense = table.dense(run.partition());
     synchronized (dense) {
       for (int i = 0; i < batched; i++) {
         dense.mergeAt(vertices[i], updates[i]);

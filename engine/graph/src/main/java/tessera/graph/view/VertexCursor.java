@@ -130,6 +130,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
 
   @Override
   public void forEachEdge(Graph.EdgeVisitor visitor) {
+    run.requireOwner();
     partition.forEachEdge(vertex, visitor);
   }
 

@@ -23,7 +23,7 @@ final class VertexRows<A> {
   private final Vertices vertices;
   private final KernelRun run;
   private final NumberTable table;
-  private final DensePartition dense;
+  private final long[] frozen;
   private final RowFormat<A> format;
   private final Merger merger;
   private final long[] bits;
@@ -41,7 +41,7 @@ final class VertexRows<A> {
     this.handle = handle;
     this.run = run;
     table = run.tables().numbers(handle);
-    dense = table.dense(run.partition());
+    frozen = run.frozen(table);
     format = table.format();
     merger = format.merger();
     bits = new long[format.width()];
@@ -53,7 +53,7 @@ final class VertexRows<A> {
     if (vertex >= warmedTo) {
       warmSources(vertex);
     }
-    format.fromBits(dense.frozen(), vertex * bits.length, into, 1);
+    format.fromBits(frozen, vertex * bits.length, into, 1);
   }
 
   /** A visit of only the sources leaves gaps, over which the processor does not fetch ahead. */
@@ -63,7 +63,7 @@ final class VertexRows<A> {
     long seen = 0;
     for (int first = from & -Long.SIZE; first < warmedTo; first += Long.SIZE) {
       for (long rest = vertices.withEdges(first, from, warmedTo); rest != 0; rest &= rest - 1) {
-        seen += rows.warm(dense.frozen(), (first + Long.numberOfTrailingZeros(rest)) * bits.length);
+        seen += rows.warm(frozen, (first + Long.numberOfTrailingZeros(rest)) * bits.length);
       }
     }
     warmed = seen;
@@ -72,10 +72,12 @@ final class VertexRows<A> {
   void update(int vertex, A row) {
     RowView.checkRow(handle, row);
     format.toBits(row, 0, bits, 0);
+    run.requireOwner();
     for (int i = 0; i < magnitudes.length; i++) {
       magnitudes[i] = Merger.addMagnitudes(magnitudes[i], Math.abs(bits[i]));
     }
     run.beginFlush();
+    DensePartition dense = table.dense(run.partition());
     synchronized (dense) {
       dense.mergeRow(vertex, bits, 0);
     }

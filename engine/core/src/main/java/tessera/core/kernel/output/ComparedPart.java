@@ -144,6 +144,7 @@ public final class ComparedPart extends TypedLines implements Closeable {
     }
     if (++lines % LINES_BETWEEN_CHECKS == 0) {
       run.thread().checkAborted();
+      run.checkWanted();
     }
   }
 

@@ -23,7 +23,7 @@ public final class PartitionParts implements Closeable {
   /**
    * A durable file.
    *
-   * @param keptSuffix how its name ends, if an earlier epoch or a second run wrote it
+   * @param keptSuffix how its name ends, if an earlier epoch or another attempt wrote it
    */
   public record Committed(Optional<String> keptSuffix, int checksum) {}
 
@@ -41,16 +41,30 @@ public final class PartitionParts implements Closeable {
   private final List<CheckedLines> checked = new ArrayList<>();
   private boolean handedOver;
 
+  /** Which run of a kernel it is, on one partition in one round. */
+  public enum Attempt {
+    FIRST(""),
+    /** The first was given up as one of the {@link Stragglers}. */
+    SECOND("-again"),
+    BORROWED("-lent");
+
+    private final String infix;
+
+    Attempt(String infix) {
+      this.infix = infix;
+    }
+  }
+
   public PartitionParts(
       PartFactory parts,
       RoundCommand command,
       KernelRun run,
       Stragglers stragglers,
-      boolean second) {
-    timed = stragglers.new Run(run, second || command.numbered());
+      Attempt attempt) {
+    timed = stragglers.new Run(run, attempt != Attempt.FIRST || command.numbered());
     this.parts = parts;
-    this.command = second ? command.forSecondRun() : command;
-    ownSuffix = Optional.of(this.command.partSuffix()).filter(_ -> second);
+    this.command = command.forRun(attempt.infix);
+    ownSuffix = Optional.of(this.command.partSuffix()).filter(_ -> attempt != Attempt.FIRST);
     this.run = run;
 
     linesByOutput = new TypedLines[Math.max(1, parts.outputs().size())];
@@ -92,23 +106,35 @@ public final class PartitionParts implements Closeable {
         || timed.ownNanos >= LONG_NANOS;
   }
 
-  /** Makes the files durable, and then reports them by their numbers. */
+  /** How much the store has been handed so far. From any thread. */
+  public long writtenBytes() {
+    return timed.bytes;
+  }
+
+  /**
+   * On the kernel's thread, so that the formats' buffers are free before the next kernel fills its
+   * own.
+   */
+  public void endWriting() {
+    checked.forEach(CheckedLines::finish);
+    if (!byNumber.isEmpty()) {
+      byNumber.values().forEach(ComparedPart::endWriting);
+      timed.finished();
+    }
+  }
+
+  /** As {@link #commit}, but the thread may go on. Reports nothing if there are no files. */
   public void commitInBackground(
       Consumer<Map<Integer, Committed>> report, Function<Throwable, RuntimeException> blame)
       throws IOException {
-    checked.forEach(CheckedLines::finish);
-    if (byNumber.isEmpty()) {
-      return;
+    if (!byNumber.isEmpty()) {
+      handedOver = true;
+      run.thread().inBackground(this::closeParts, () -> report.accept(commit(blame)));
     }
-    // Here, so that the formats' buffers are free before the next kernel fills its own.
-    byNumber.values().forEach(ComparedPart::endWriting);
-    timed.finished();
-    handedOver = true;
-    run.thread().inBackground(this::closeParts, () -> commit(report, blame));
   }
 
-  private void commit(
-      Consumer<Map<Integer, Committed>> report, Function<Throwable, RuntimeException> blame) {
+  /** After {@link #endWriting}: makes the files durable, and returns them by their numbers. */
+  public Map<Integer, Committed> commit(Function<Throwable, RuntimeException> blame) {
     Map<Integer, Committed> durable = new TreeMap<>();
     try {
       for (Map.Entry<Integer, ComparedPart> each : byNumber.entrySet()) {
@@ -124,7 +150,7 @@ public final class PartitionParts implements Closeable {
     } catch (RuntimeException e) {
       throw blame.apply(e);
     }
-    report.accept(durable);
+    return durable;
   }
 
   /** What the store threw, whatever the kernel did about it. */

@@ -7,7 +7,8 @@ import tessera.core.kernel.view.KernelRun;
 /**
  * Finds the parts of one worker's round that the store takes far more slowly than it took the
  * others, as when one DataNode or connection is bad. Such a part is given up, and its kernel is run
- * a second time, since a new file gets new ones. A slow worker is left to the job's health checks.
+ * a second time, since a new file gets new ones. That needs no other worker, and works for kernels
+ * that cannot be lent.
  */
 public final class Stragglers {
   private static final long LEAST_NANOS = 1_000_000_000;
@@ -36,7 +37,9 @@ public final class Stragglers {
     private final boolean last;
     private final long startNanos;
     private long storeNanos;
-    long bytes;
+
+    /** Written only by the kernel's thread. */
+    volatile long bytes;
 
     /** What it took apart from the store, once it has finished. */
     long ownNanos;
@@ -49,10 +52,11 @@ public final class Stragglers {
     }
 
     void write(OutputStream file, byte[] array, int offset, int length) throws IOException {
+      kernel.checkWanted();
       long before = kernel.thread().nowNanos();
       file.write(array, offset, length);
       storeNanos += kernel.thread().nowNanos() - before;
-      bytes += length;
+      bytes = Math.addExact(bytes, length);
       if (storeNanos > LEAST_NANOS && !kernel.changesTables() && givesUp(this)) {
         throw new GivenUp();
       }

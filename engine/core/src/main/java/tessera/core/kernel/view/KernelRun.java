@@ -5,12 +5,39 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
+import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.access.ThreadContext;
 import tessera.protocol.Placement;
 
 /** One run of a kernel on one partition: what its views work with, and whether they still may. */
 public final class KernelRun {
+  /** What decides whether a run counts, in a pass whose partitions may be run twice. */
+  public interface Rival {
+    /** False once the other run has won. */
+    boolean isWanted();
+
+    /** Makes this the run that counts, if it is the owner's and has not lost. */
+    boolean tieToOwner();
+  }
+
+  /** The same for a run on another worker than the owner, with what it has been lent. */
+  public interface Borrowed extends Rival {
+    /** The partition's frozen values in a dense table. */
+    long[] values(NumberTable table);
+
+    long[] column(int input, int column);
+  }
+
+  /** Unwinds a run that will not count. */
+  private static final class Dropped extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Dropped() {
+      super("another run of this partition counts in place of this one");
+    }
+  }
+
   private final int partition;
   private final TaskThread thread;
   private final OwnedTables tables;
@@ -18,6 +45,11 @@ public final class KernelRun {
   private final IllegalCall illegalCall;
   private final List<Runnable> endActions = new ArrayList<>();
   private final List<Runnable> atReturn = new ArrayList<>(0);
+
+  /** Null once this is known to be the run that counts. */
+  private @Nullable Rival rival;
+
+  private boolean dropped;
   private int unfinishedFlushes;
   private boolean otherEffects;
   private boolean changesTables;
@@ -60,6 +92,52 @@ public final class KernelRun {
     return new KernelRun(partition, thread, none, context, new IllegalCall());
   }
 
+  /** Before the kernel begins. */
+  public void competeWith(Rival other) {
+    rival = other;
+  }
+
+  public Optional<Borrowed> borrowed() {
+    return rival instanceof Borrowed loan ? Optional.of(loan) : Optional.empty();
+  }
+
+  /**
+   * Comes before any use of more than a borrower has, and before any effect but on files and
+   * aggregates. It throws unless this is the owner's run, which then counts.
+   */
+  public void requireOwner() {
+    if (rival != null) {
+      dropUnless(!dropped && rival.tieToOwner());
+      rival = null;
+    }
+  }
+
+  /** Throws if another run has won. */
+  public void checkWanted() {
+    if (rival != null) {
+      dropUnless(!dropped && rival.isWanted());
+    }
+  }
+
+  /**
+   * Whether one of those has thrown. Nothing of the run counts then, even if the kernel went on.
+   */
+  public boolean isDropped() {
+    return dropped;
+  }
+
+  private void dropUnless(boolean goesOn) {
+    if (!goesOn) {
+      dropped = true;
+      throw new Dropped();
+    }
+  }
+
+  /** The values of the run's partition in a dense table, by key index. Read only. */
+  public long[] frozen(NumberTable table) {
+    return rival instanceof Borrowed loan ? loan.values(table) : table.dense(partition).frozen();
+  }
+
   public int partition() {
     return partition;
   }
@@ -77,6 +155,7 @@ public final class KernelRun {
    * caught that would lose some in silence, or send those of the round before.
    */
   public void beginFlush() {
+    requireOwner();
     unfinishedFlushes++;
     changesTables = true;
   }
@@ -116,6 +195,7 @@ public final class KernelRun {
    */
   public void beginEffect() {
     beginRepeatableEffect();
+    requireOwner();
     changesTables = true;
   }
 
@@ -146,6 +226,7 @@ public final class KernelRun {
 
   /** Called once the kernel has returned. */
   public void checkHandedOver() {
+    dropUnless(!dropped);
     atReturn.forEach(Runnable::run);
     illegalCall.check();
     if (inputFailure != null) {
