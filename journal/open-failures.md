@@ -6,12 +6,9 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Other leads
 
-- **Seen in one of three full runs:** `ControllersIT.threeSayWhatTheySurviveAndGrowUnderLoadWithoutARestart` kills a controller just after `cluster grow`, and the next leader waited for `accept-records`, though no disk was lost. That is a stop, and new with `DiskCheck`. It showed in 2 of 42 further runs, six at a time. In the one that was looked at, the leader that the test had killed earlier got a new disk id as it rejoined during the growth. So probably `grow` and `status` report five controllers before `DiskRecorder` has written the new ids, and the kill leaves fewer than three known disks.
 - **Seen:** `chains_with_a_store` [failed once](../verification/faults/results/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
 - **Seen once:** under notice, `graph export` waited 25 s for one partition.
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
-- **By reading, a loss:** the store is put back to before controllers of the same cluster imported its records, while the ones that they replaced still await an operator. `RecordCheck.rival` sees no rival in an earlier generation of its own cluster, `RecordLog.open` adopts it, and the old controllers' doubt ends. Both then write under one generation.
-- By reading: two sets of empty controllers of one cluster that import the store's records at the same instant share a generation. Deleting `store` from `cluster.properties` lifts a fence. `cluster up` of a fenced cluster exits with 0.
 - **Seen once:** after `--from-store` on fewer workers, the first job that published took 19 s in place of 4.
 - **Seen** in [the check under load](measurements/copies-under-load.md): a second `drain` of a dead worker exits with 2, though the first worked. A serving job's `lost_seconds` once said 0.3 for a stall of 7.2 s. `bad_copy` events repeat about 190 times a second while the only holder is away. By reading, a cut-off worker that was drained under a leader that never heard it gets work again when it returns.
 - **Seen** in [the check of input](measurements/input-against-0.3.0.md), with exit status 0 and by the published rules: joined URLs in a Parquet string are one id without `--list-separator`; deep in text with tabs, `a<TAB>b 1` links to `b 1`; `links_v1` and `links_v2` in one `--changes` add up. A later part of links that starts with two plain words is refused, so one odd line can still fail such a job.

@@ -10,4 +10,4 @@ The counters failed on both sides, since every copy of a checkpoint was gone.
 **Fix.** Controllers whose disks are intact, and who find their cluster in a generation that they never began, wait for `tessera accept-records`. They do not halt for good, since disks that were put back look the same.
 An import confirms its leadership before it begins a generation, or a deposed leader could make its successor wait. See `RecordsInStoreTest.controllersThatOthersHaveReplacedWaitForAnOperator`.
 
-**What is left,** by reading: two sets of empty controllers of one cluster get the same generation if each lists the owners before the other has written.
+Two sets that imported at once still shared a generation, until [owners got a claim](store-is-put-back-under-replaced-controllers.md).

@@ -3,15 +3,18 @@ package tessera.cli.cluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
 import tessera.core.job.Arguments;
 import tessera.core.records.Inheritance;
+import tessera.core.records.RecordDirectory;
 import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Locations;
+import tessera.protocol.Volumes;
 
 /** A cluster's store: the default for its jobs' {@code --store}, and a copy of its records. */
 final class StoreOption {
@@ -77,12 +80,47 @@ final class StoreOption {
   ClusterDirectory applyTo(ClusterDirectory cluster, Optional<Inheritance> inheritance)
       throws IOException {
     if (inheritance.isEmpty()) {
-      return store.isEmpty() ? cluster : cluster.withStore(location());
+      return marked(store.isEmpty() ? cluster : cluster.withStore(location()));
     }
     ClusterDirectory heir = cluster.withStore(location(), inheritance.get().records().name());
     inheritance.get().passTo(heir.id());
     System.err.println("Took over the records " + inheritance.get() + ".");
     return heir;
+  }
+
+  /** For a new cluster that runs on this machine, whose first job would make it anyway. */
+  void makeDirectory() {
+    if (!store.isEmpty() && location().startsWith("/")) {
+      try {
+        // This throws if the machine knows that a mount is missing.
+        var _ = Volumes.above(List.of(location()), Storage.files().mounts());
+        Storage.files().makeDirectory(location());
+      } catch (IOException e) {
+        System.err.println("The store cannot be made yet: " + e.getMessage());
+      }
+    }
+  }
+
+  /**
+   * Marks a directory that this machine can see, once. A store that is named by a URI needs no
+   * mark, since it never looks empty while it is away.
+   */
+  private static ClusterDirectory marked(ClusterDirectory cluster) throws IOException {
+    String location = cluster.store();
+    if (!location.startsWith("/") || location.equals(cluster.markedStore())) {
+      return cluster;
+    }
+    try {
+      var _ = Volumes.above(List.of(location), Storage.files().mounts());
+      if (Storage.files().describe(location).isEmpty()) {
+        return cluster;
+      }
+      RecordDirectory.mark(Storage.files(), location);
+    } catch (IOException e) {
+      // Only the cluster's own machines need to be able to use the store.
+      return cluster;
+    }
+    return cluster.withMarkedStore();
   }
 
   private String location() {

@@ -11,6 +11,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
+import tessera.cli.command.CommandFailure;
 import tessera.cli.status.StatusJson;
 import tessera.core.records.Inheritance;
 import tessera.net.cluster.ClusterDirectory;
@@ -78,6 +79,9 @@ final class UpCommand implements Action {
       size.write(home);
       LocalCluster local = new LocalCluster(home, cluster.controllers().size(), size, false);
       Status status = new ClusterStartup(local).complete(cluster);
+      if (status.replaced().isPresent()) {
+        throw new CommandFailure(status.replaced().get());
+      }
       System.err.printf(
           "Up. Controllers: %d. Workers: %d. Threads for each: %d.%n",
           status.controllers().size(), status.workers().size(), size.threads());
@@ -88,6 +92,7 @@ final class UpCommand implements Action {
   private ClusterDirectory openOrCreate(Path home) throws IOException {
     if (!ClusterDirectory.exists(home)) {
       ClusterDirectory.requireNew(home);
+      store.makeDirectory();
       return ClusterDirectory.createLocal(
           home, controllers > 0 ? controllers : DEFAULT_CONTROLLERS, zookeeper);
     }

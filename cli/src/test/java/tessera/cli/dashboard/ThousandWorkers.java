@@ -105,7 +105,8 @@ final class ThousandWorkers implements ClusterSource {
                 Optional.of(new Status.OpenStep("round 31, kernel spread", 36, 93, 4200)),
                 slow,
                 counts)),
-        List.of());
+        List.of(),
+        Optional.empty());
   }
 
   @Override

@@ -14,6 +14,7 @@ import java.util.Optional;
  *     lost; empty if the records are in a ZooKeeper ensemble of the user's
  * @param workers those that are answering
  * @param lostWorkers those that have stopped answering within the last day
+ * @param replaced why the cluster has halted for good, if another has taken over its records
  */
 public record Status(
     List<ControllerInfo> controllers,
@@ -22,7 +23,8 @@ public record Status(
     List<Worker> workers,
     List<Member> lostWorkers,
     List<Job> jobs,
-    List<Saved> saved) {
+    List<Saved> saved,
+    Optional<String> replaced) {
   /** What a {@code --store} holds of something that is saved. */
   public enum InStore {
     NO_STORE,

@@ -89,6 +89,7 @@ public record ControllerProcess(
             dashboard,
             cluster.controllers(),
             DefaultStore.follow(cluster),
+            cluster.markedStore(),
             cluster.id(),
             cluster.inheritedRecords());
     if (!cluster.store().isEmpty()) {

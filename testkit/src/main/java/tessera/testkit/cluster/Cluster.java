@@ -66,6 +66,7 @@ public final class Cluster {
   private int names;
   private long controllersStarted;
   private String defaultStore;
+  private String markedStore = "";
   private List<String> outsideServers = List.of();
 
   private record Identity(
@@ -265,7 +266,7 @@ public final class Cluster {
             node.start();
           });
     } else {
-      long incarnation = ++controllersStarted << 32;
+      long incarnation = (++controllersStarted << 32) + ((long) id.hashCode() << 48);
       var settings =
           new ControllerSettings(
               machine.name(),
@@ -275,6 +276,7 @@ public final class Cluster {
               "",
               addresses(),
               () -> defaultStore,
+              markedStore,
               id(),
               inheritedRecords);
       process.post(
@@ -292,6 +294,12 @@ public final class Cluster {
   /** Sets the cluster's default for {@code --store}, as its controllers know it. */
   public void setDefaultStore(String location) {
     defaultStore = location;
+  }
+
+  /** Marks the default store, as the command that sets it does. Controllers learn as they start. */
+  public void markStore() {
+    world.shared().makeDirectory(defaultStore + "/records");
+    markedStore = defaultStore;
   }
 
   /** Has the controllers take the ensemble for one that the user runs, at these addresses. */

@@ -93,6 +93,7 @@ class FromStoreIT {
     for (String line : List.of("table get counters counts 1", "cancel counters")) {
       assertThat(refusal(line + " --cluster %s", old)).contains("another cluster was started");
     }
+    assertThat(refusal("cluster up %s", old)).contains("another cluster was started");
   }
 
   private static void keepAdding(TableClient table, int key, AtomicLongArray acknowledged) {

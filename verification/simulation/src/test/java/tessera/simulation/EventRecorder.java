@@ -39,7 +39,14 @@ final class EventRecorder implements Observer {
   private final Set<Set<Machine>> forbiddenAttempts = new HashSet<>();
   private Status latest =
       new Status(
-          List.of(), List.of(), Optional.empty(), List.of(), List.of(), List.of(), List.of());
+          List.of(),
+          List.of(),
+          Optional.empty(),
+          List.of(),
+          List.of(),
+          List.of(),
+          List.of(),
+          Optional.empty());
 
   private EventRecorder(Cluster cluster) {
     this.cluster = cluster;

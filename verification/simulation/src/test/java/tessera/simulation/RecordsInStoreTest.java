@@ -148,10 +148,7 @@ class RecordsInStoreTest extends CountingCluster {
   void heirWaitsForAnOperatorIfItsStoreGoesBackToTheFormerOwner() {
     serve();
     cluster.machines().forEach(CountingCluster::takeAway);
-    Map<String, byte[]> backup = new TreeMap<>();
-    for (String file : world.shared().filesUnder(RECORDS)) {
-      backup.put(file, world.shared().read(file).orElseThrow());
-    }
+    Map<String, byte[]> backup = copyOfRecords();
     Cluster heir = startHeir("heir");
     SimulatedClient later = new SimulatedClient(heir, "later-client", 10 * SECOND);
     later.ask(adding(1), replies::add);
@@ -215,15 +212,17 @@ class RecordsInStoreTest extends CountingCluster {
     assertThat(world.shared().filesUnder(World.SHARED + "/next/records")).isNotEmpty();
   }
 
-  @Test
-  void replacedClusterStaysFencedWithAnotherStore() {
+  @ParameterizedTest
+  @ValueSource(strings = {World.SHARED + "/next", ""})
+  void replacedClusterStaysFencedWithAnotherStore(String next) {
     serve();
     cluster.machines().forEach(Machine::kill);
     takeOver();
     List<String> files = world.shared().filesUnder(STORE);
-    cluster.setDefaultStore(World.SHARED + "/next");
+    cluster.setDefaultStore(next);
     cluster.machines().forEach(cluster::start);
 
+    assertThat(((Reply.Described) ask(new Request.Describe())).status().replaced()).isPresent();
     assertThat(ask(adding(1)).toString()).contains("another cluster was started");
     assertThat(ask(new Request.Cancel("job")).toString()).contains("another cluster was started");
     world.eventQueue().runFor(70 * SECOND);
@@ -332,6 +331,128 @@ class RecordsInStoreTest extends CountingCluster {
     ask(new Request.AcceptRecords());
     await(() -> !replies.isEmpty());
     assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(102));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replacedControllersGoOnWaitingWhateverBecomesOfTheStore(boolean putBack) {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    Map<String, byte[]> backup = copyOfRecords();
+    Cluster successors = startEmptyControllers();
+    assertThat(valueIn(successors, 1)).isEqualTo(new TableReply.Value(100));
+    new SimulatedClient(successors, "writer", 10 * SECOND).ask(adding(1), replies::add);
+    await(() -> replies.size() == 1);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(20 * SECOND);
+
+    if (putBack) {
+      loseAllBut(List.of());
+      backup.forEach(world.shared()::put);
+    } else {
+      var _ = world.shared().health().takeDown();
+    }
+    restart();
+    client.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    world.eventQueue().runFor(70 * SECOND);
+
+    assertThat(replies).hasSize(1);
+    assertThat(client.lastProblem()).contains("other controllers of this cluster");
+  }
+
+  @Test
+  void controllersWaitIfTheStoreGoesBackToThoseThatTheyReplaced() {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    Map<String, byte[]> backup = copyOfRecords();
+    Cluster successors = startEmptyControllers();
+    SimulatedClient writer = new SimulatedClient(successors, "writer", 10 * SECOND);
+    writer.ask(adding(1), replies::add);
+    await(() -> replies.size() == 1);
+
+    loseAllBut(List.of());
+    backup.forEach(world.shared()::put);
+    writer.ask(adding(2), replies::add);
+    world.eventQueue().runFor(70 * SECOND);
+    assertThat(replies).hasSize(1);
+    assertThat(writer.lastProblem()).contains("has gone back");
+
+    writer.ask(new Request.AcceptRecords(), _ -> {});
+    await(() -> replies.size() == 2);
+    cluster.machines().forEach(cluster::start);
+    client.ask(adding(3), replies::add);
+    world.eventQueue().runFor(70 * SECOND);
+    assertThat(replies).hasSize(2);
+    assertThat(valueIn(successors, 1)).isEqualTo(new TableReply.Value(102));
+  }
+
+  @Test
+  void ofTwoSetsOfEmptyControllersThatImportAtOnceOneGoesOn() {
+    serve();
+    cluster.machines().forEach(CountingCluster::takeAway);
+    cluster.ensemble().loseDisks(cluster.controllers());
+    // Each lists the owners before the other has written.
+    world.shared().health().setSlowness(1000);
+    cluster.machines().forEach(cluster::start);
+    Cluster others = startEmptyControllers();
+    await(() -> world.shared().filesUnder(RECORDS + "/cluster/owners").size() > 1);
+    world.shared().health().setSlowness(1);
+
+    client.ask(adding(1), replies::add);
+    SimulatedClient writer = new SimulatedClient(others, "writer", 10 * SECOND);
+    writer.ask(adding(2), replies::add);
+    world.eventQueue().runFor(100 * SECOND);
+
+    assertThat(world.shared().filesUnder(RECORDS + "/cluster/owners"))
+        .filteredOn(file -> file.contains("/0000000000000002-"))
+        .hasSize(2);
+    assertThat(replies).singleElement().isInstanceOf(Reply.Served.class);
+    assertThat(client.lastProblem() + writer.lastProblem()).contains("other controllers of this");
+    others.machines().forEach(CountingCluster::takeAway);
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(101));
+  }
+
+  /** Of the same cluster, on other machines, with workers of their own. */
+  private Cluster startEmptyControllers() {
+    Cluster others = new Cluster(world, ClusterShape.plain(3), cluster.id(), STORE, "");
+    others.offer("job", () -> SERVING);
+    return others;
+  }
+
+  private Map<String, byte[]> copyOfRecords() {
+    Map<String, byte[]> backup = new TreeMap<>();
+    for (String file : world.shared().filesUnder(RECORDS)) {
+      backup.put(file, world.shared().read(file).orElseThrow());
+    }
+    return backup;
+  }
+
+  @Test
+  void clusterThatGivesUpItsStoreGoesOnAndLeavesNoRecordsThere() {
+    serve();
+    cluster.setDefaultStore("");
+    world.eventQueue().runFor(SECOND);
+
+    assertThat(ask(adding(1))).isInstanceOf(Reply.Served.class);
+    assertThat(world.shared().filesUnder(RECORDS)).isEmpty();
+  }
+
+  @Test
+  void erasedClusterWithoutTheMountOfItsStoreWaitsForIt() {
+    cluster.markStore();
+    serve();
+    cluster.machines().forEach(CountingCluster::takeAway);
+    cluster.ensemble().loseDisks(cluster.controllers());
+    cluster.machines().forEach(machine -> machine.unmount(STORE));
+    cluster.machines().forEach(cluster::start);
+
+    client.ask(new Request.ListJobs(), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(client.lastProblem()).contains("mount it");
+
+    cluster.machines().forEach(machine -> machine.setMounted(true));
+    assertThat(get("job")).isEqualTo(100);
   }
 
   @Test

@@ -11,6 +11,7 @@ import java.util.function.Supplier;
  * @param controllers every controller's address, its own included
  * @param defaultStore gives the {@code --store} of jobs that name none, or nothing, without
  *     blocking
+ * @param markedStore a store that the command which set it could see and mark, or empty
  * @param cluster the cluster's id
  * @param inheritedRecords the name in that store of the records that it was started from, or empty
  */
@@ -22,5 +23,6 @@ public record ControllerSettings(
     String dashboard,
     List<String> controllers,
     Supplier<String> defaultStore,
+    String markedStore,
     String cluster,
     String inheritedRecords) {}

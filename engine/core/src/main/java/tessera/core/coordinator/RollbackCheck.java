@@ -55,6 +55,11 @@ final class RollbackCheck {
     return halt;
   }
 
+  /** Why it has halted, if that is because another cluster has its records. */
+  Optional<String> replaced() {
+    return term.inherited(Term.REPLACED, String.class);
+  }
+
   /**
    * Halts a leader that stands in while its {@link Takeover} waits.
    *

@@ -31,7 +31,8 @@ record StatusReporter(
         failureDetector.heartbeats().stream().map(this::statusOf).toList(),
         failureDetector.lostWorkers(),
         jobStatus(),
-        store.status());
+        store.status(),
+        rollbackCheck.replaced());
   }
 
   /** Where the worker or controller with this name listens, if it is answering. */

@@ -89,7 +89,9 @@ final class Takeover {
             settings.cluster(),
             settings.inheritedRecords(),
             settings.defaultStore(),
+            settings.markedStore(),
             settings.stateDirectory(),
+            author,
             node.clock::now);
     records = new RecordCheck(node.environment, metadata, recordSettings, node::lead);
     store = records.metadata();

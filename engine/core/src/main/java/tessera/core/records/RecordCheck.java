@@ -18,10 +18,11 @@ import tessera.protocol.Wire;
  * whenever the store changes under it. Runs on the event loop.
  *
  * <ul>
- *   <li>If the store's belong to another cluster, this one has been replaced, and halts for good.
- *   <li>If that cluster's generation is an earlier one, the store has been put back. If they are
- *       this cluster's in a later generation, other controllers have been started in place of
+ *   <li>If the store's have an earlier {@link Owner} than these controllers, it has been put back.
+ *       If they have a later one of this cluster, other controllers have been started in place of
  *       these. Either rival may be at work, so an operator must choose.
+ *   <li>If they have a later one of another cluster, this one has been replaced, and halts for
+ *       good.
  *   <li>If the store's are later, or the controllers have lost the disks that would tell, a {@link
  *       RecordImport} follows. A copy of a cluster leaves its original's alone.
  * </ul>
@@ -29,6 +30,12 @@ import tessera.protocol.Wire;
  * <p>An ordinary election does not wait for this, since nothing passes the log's gate before it.
  */
 public final class RecordCheck {
+  /**
+   * Names the controllers of this cluster that were seen to have taken over. The store may go away
+   * or be put back, and that must not end the wait for an operator.
+   */
+  static final String SUCCESSOR = "records-successor";
+
   private final Environment environment;
   private final MetadataStore metadata;
   private final RecordSettings settings;
@@ -42,6 +49,9 @@ public final class RecordCheck {
 
   /** The rival against which an operator has decided. */
   private Optional<Owner> overruled = Optional.empty();
+
+  /** The last {@link #SUCCESSOR} that was written. */
+  private Optional<Owner> noted;
 
   private boolean begun;
   private boolean decided;
@@ -65,6 +75,7 @@ public final class RecordCheck {
     this.settings = settings;
     this.takeOverAgain = takeOverAgain;
     log = new RecordLog(environment, metadata, settings, this::review);
+    noted = knownSuccessor();
   }
 
   /** What the term is to write to. */
@@ -100,13 +111,13 @@ public final class RecordCheck {
       return Optional.of(
           "has no records, and waits to see whether its store has any: %s. If this cluster is new, \"tessera accept-records\" lets it begin without the store"
               .formatted(log.problem()));
-    } else if (rival().filter(this::isOwn).isPresent()) {
+    } else if (rival().filter(this::isSuccessor).isPresent()) {
       return Optional.of(
           "waits for an operator, since other controllers of this cluster have taken over its records in %s. If they are at work, use them, and stop these. Otherwise run \"tessera accept-records\", and these go on from the store's records"
               .formatted(log.store()));
     } else if (rival().isPresent()) {
       return Optional.of(
-          "waits for an operator, since %s has gone back to before this cluster took its records over. If another cluster has used the store since, go on with that one. Otherwise run \"tessera accept-records\", and this cluster writes its own records there again"
+          "waits for an operator, since %s has gone back to before this cluster took its records over. If other controllers have used the store since, go on with those. Otherwise run \"tessera accept-records\", and this cluster writes its own records there again"
               .formatted(log.store()));
     }
     return log.survey()
@@ -122,21 +133,31 @@ public final class RecordCheck {
     overruled = rival();
   }
 
-  /**
-   * The store's owner, if only an operator can tell whether that or this cluster is to go on. It is
-   * another cluster of an earlier generation, or this one in a generation that it never began.
-   */
+  /** An owner of which only an operator can tell whether it or these controllers are to go on. */
   private Optional<Owner> rival() {
-    Optional<Long> own = log.recordedOwner().filter(this::isOwn).map(Owner::generation);
-    boolean knowsItsImports = disks.equals(Optional.of(Disks.INTACT)) && !isMarked();
-    return log.survey()
-        .flatMap(Survey::owner)
-        .filter(_ -> own.isPresent())
-        .filter(
-            it ->
-                isOwn(it)
-                    ? knowsItsImports && it.generation() > own.orElseThrow()
-                    : it.generation() < own.orElseThrow());
+    Optional<Owner> found = log.survey().flatMap(Survey::owner);
+    // Controllers that may lack writes may have forgotten that they became its owner.
+    boolean intact = disks.equals(Optional.of(Disks.INTACT));
+    return found
+        .filter(it -> intact && isSuccessor(it))
+        .or(this::knownSuccessor)
+        .or(() -> found.filter(this::isFormer))
+        .filter(it -> !(isMarked() && isOwn(it)));
+  }
+
+  private Optional<Owner> knownSuccessor() {
+    return Optional.ofNullable(log.entries().get(SUCCESSOR))
+        .map(it -> Wire.decode(Owner.class, it));
+  }
+
+  private boolean isSuccessor(Owner owner) {
+    return knownSuccessor().equals(Optional.of(owner))
+        || (isOwn(owner)
+            && log.owner().filter(own -> isOwn(own) && own.isBefore(owner)).isPresent());
+  }
+
+  private boolean isFormer(Owner owner) {
+    return log.owner().filter(own -> isOwn(own) && owner.isBefore(own)).isPresent();
   }
 
   private boolean isOwn(Owner owner) {
@@ -178,10 +199,9 @@ public final class RecordCheck {
     if (decided || survey.owner().isEmpty()) {
       return;
     }
+    Owner found = survey.owner().get();
     Optional<Owner> rival = rival();
-    if (rival.isPresent() && !(rival.equals(overruled) && isOwn(rival.get()))) {
-      stopUnlessOverruled(rival.get());
-    } else if (!isOwn(survey.owner().get()) || isOfFormerStore(survey)) {
+    if (isOfFormerStore(survey) || !(isOwn(found) || isFormer(found))) {
       decided = true;
       log.close();
       String why =
@@ -191,6 +211,8 @@ public final class RecordCheck {
       Map<String, byte[]> note = Map.of(Term.REPLACED, Wire.encode(String.class, why));
       metadata.write(note, Set.of(), () -> {});
       environment.scheduler().post(() -> takeOverWith(log.entries(), note));
+    } else if (rival.isPresent() && !(rival.equals(overruled) && isSuccessor(rival.get()))) {
+      stopUnlessOverruled(rival.get());
     } else if (isMarked() && survey.head().isPresent()) {
       decided = true;
       importing =
@@ -199,7 +221,7 @@ public final class RecordCheck {
                   environment,
                   metadata,
                   survey.records(),
-                  settings.cluster(),
+                  settings,
                   entries -> takeOverWith(entries, Map.of())));
     } else if (needsImport(survey)) {
       decided = true;
@@ -217,6 +239,10 @@ public final class RecordCheck {
 
   /** A takeover that has not begun waits by itself. */
   private void stopUnlessOverruled(Owner rival) {
+    if (isSuccessor(rival) && !noted.equals(Optional.of(rival))) {
+      noted = Optional.of(rival);
+      log.write(Map.of(SUCCESSOR, Wire.encode(Owner.class, rival)), Set.of(), () -> {});
+    }
     if (begun && !decided && !overruled.equals(Optional.of(rival))) {
       decided = true;
       log.close();

@@ -21,9 +21,9 @@ import tessera.protocol.encoding.VersionedFile;
  * age, and no name is written twice.
  *
  * <pre>
- * records/NAME/owners/GENERATION-CLUSTER                  empty; the last is the {@link Owner}
- * records/NAME/GENERATION-TERM-AUTHOR/LOG/INDEX-REVISION  a snapshot at index 0, and then changes
- * records/NAME/GENERATION-TERM-AUTHOR/jars/DIGEST
+ * records/NAME/owners/GENERATION-CLAIM-CLUSTER                  empty; the last is the {@link Owner}
+ * records/NAME/GENERATION-CLAIM-TERM-AUTHOR/LOG/INDEX-REVISION  a snapshot at index 0, then changes
+ * records/NAME/GENERATION-CLAIM-TERM-AUTHOR/jars/DIGEST
  * </pre>
  *
  * <p>The fence needs only listings that show every finished write. A leader writes, and then looks
@@ -38,15 +38,34 @@ public record RecordDirectory(FileStore files, String store, String name) {
   /** A leader deletes a log once it has begun the next, perhaps while it is being read. */
   private static final int READ_ATTEMPTS = 20;
 
-  /** The cluster that may add to the records. The generation rises whenever they are taken over. */
-  public record Owner(long generation, String cluster) {}
+  /**
+   * The one set of controllers that may add to the records.
+   *
+   * @param generation rises whenever the records are taken over
+   * @param claim tells apart, and orders, those that begin the same generation at once
+   */
+  public record Owner(long generation, long claim, String cluster) {
+    static Owner after(Optional<Owner> last, long claim, String cluster) {
+      return new Owner(last.map(Owner::generation).orElse(0L) + 1, claim, cluster);
+    }
 
-  /** The version that the latest file is named after. */
-  record Head(long generation, MetadataVersion version) {
-    /** Whether these records lack it. An import has dealt with all of earlier generations. */
+    boolean isBefore(Owner other) {
+      return fileName().compareTo(other.fileName()) < 0;
+    }
+
+    private String fileName() {
+      return prefix(generation, claim) + "-" + cluster;
+    }
+  }
+
+  /** The version that the latest file is named after, and the {@link Owner} that wrote it. */
+  record Head(long generation, long claim, MetadataVersion version) {
+    /** Whether these records lack it. An import has dealt with all that earlier owners wrote. */
     boolean isBeyond(Map<String, byte[]> entries) {
-      long known = Place.in(entries).map(place -> place.owner().generation()).orElse(0L);
-      return generation >= known && !Ancestry.of(entries).includes(version);
+      String known =
+          Place.in(entries).map(it -> prefix(it.owner().generation, it.owner().claim)).orElse("");
+      return prefix(generation, claim).compareTo(known) >= 0
+          && !Ancestry.of(entries).includes(version);
     }
   }
 
@@ -61,32 +80,48 @@ public record RecordDirectory(FileStore files, String store, String name) {
         .toList();
   }
 
+  /**
+   * Leaves a sign by which controllers that have no records can tell the store from a bare mount
+   * point.
+   */
+  public static void mark(FileStore files, String store) throws IOException {
+    files.makeDirectory(store + ROOT);
+  }
+
+  boolean isInMarkedStore() throws IOException {
+    return files.describe(store + ROOT).isPresent();
+  }
+
   public String location() {
     return store + ROOT + "/" + name;
   }
 
   Optional<Owner> owner() throws IOException {
-    return list(location() + "/owners", NUMBER + "-\\w+").reversed().stream()
+    return list(location() + "/owners", NUMBER + "-" + NUMBER + "-\\w+").reversed().stream()
         .findFirst()
-        .map(file -> new Owner(number(file, 0), file.name().split("-", 2)[1]));
+        .map(file -> new Owner(number(file, 0), number(file, 1), file.name().split("-", 3)[2]));
   }
 
   /** Fences every earlier owner out. Of two that do this at once, one is fenced out too. */
   Owner takeOver(String cluster) throws IOException {
-    return setOwner(new Owner(owner().map(Owner::generation).orElse(0L) + 1, cluster));
+    return setOwner(Owner.after(owner(), Long.MAX_VALUE, cluster));
   }
 
   Owner setOwner(Owner owner) throws IOException {
     files.makeDirectory(location() + "/owners");
     files.tryMakePrivate(location());
-    files.write(location() + "/owners/" + hex(owner.generation) + "-" + owner.cluster, new byte[0]);
+    files.write(location() + "/owners/" + owner.fileName(), new byte[0]);
     return owner;
   }
 
   /** Where one leader writes. */
   String directoryOf(Owner owner, MetadataVersion version) {
     return "%s/%s-%s-%s"
-        .formatted(location(), hex(owner.generation), hex(version.term()), hex(version.author()));
+        .formatted(
+            location(),
+            prefix(owner.generation, owner.claim),
+            hex(version.term()),
+            hex(version.author()));
   }
 
   static String logIn(String directory, long number) {
@@ -103,8 +138,8 @@ public record RecordDirectory(FileStore files, String store, String name) {
         List<FileStore.Entry> parts = partsOf(log.location());
         if (!parts.isEmpty()) {
           long revision = number(parts.getLast(), 1);
-          var version = new MetadataVersion(number(term, 1), revision, number(term, 2));
-          return Optional.of(new Head(number(term, 0), version));
+          var version = new MetadataVersion(number(term, 2), revision, number(term, 3));
+          return Optional.of(new Head(number(term, 0), number(term, 1), version));
         }
       }
     }
@@ -242,7 +277,7 @@ public record RecordDirectory(FileStore files, String store, String name) {
   }
 
   private List<FileStore.Entry> terms() throws IOException {
-    return list(location(), String.join("-", NUMBER, NUMBER, NUMBER));
+    return list(location(), String.join("-", NUMBER, NUMBER, NUMBER, NUMBER));
   }
 
   private List<FileStore.Entry> partsOf(String log) throws IOException {
@@ -255,6 +290,10 @@ public record RecordDirectory(FileStore files, String store, String name) {
 
   private static long number(FileStore.Entry entry, int field) {
     return HexFormat.fromHexDigitsToLong(entry.name().split("-", -1)[field]);
+  }
+
+  private static String prefix(long generation, long claim) {
+    return hex(generation) + "-" + hex(claim);
   }
 
   private static String hex(long number) {

@@ -64,7 +64,7 @@ public final class RecordImport {
   private final Environment environment;
   private final MetadataStore metadata;
   private final RecordDirectory records;
-  private final String cluster;
+  private final RecordSettings settings;
   private final Consumer<Map<String, byte[]>> done;
   private final Scope scope;
   private String failure = "";
@@ -73,12 +73,12 @@ public final class RecordImport {
       Environment environment,
       MetadataStore metadata,
       RecordDirectory records,
-      String cluster,
+      RecordSettings settings,
       Consumer<Map<String, byte[]>> done) {
     this.environment = environment;
     this.metadata = metadata;
     this.records = records;
-    this.cluster = cluster;
+    this.settings = settings;
     this.done = done;
     scope = new Scope(environment.scheduler(), thrown -> failure = thrown.message());
     scope.start("import-records", this::run);
@@ -99,14 +99,16 @@ public final class RecordImport {
     while (true) {
       try {
         Owner last = records.owner().orElseThrow(() -> new IOException("they are gone"));
-        if (!last.cluster().equals(cluster)) {
+        if (!last.cluster().equals(settings.cluster())) {
           throw new IOException("another cluster has taken them over");
         }
         if (owner.isEmpty()) {
           // A deposed leader must not pass its successor, which would take it for a rival.
           scope.<Boolean>call(
               leads -> metadata.write(Map.of(), Set.of(), () -> leads.complete(true)));
-          owner = Optional.of(records.setOwner(new Owner(last.generation() + 1, cluster)));
+          owner =
+              Optional.of(
+                  records.setOwner(settings.ownerAfter(Optional.of(last), metadata.term())));
           scope.sleep(RecordLog.LEASE);
         }
         scope.post(this::write, restored(owner.get()));
@@ -142,12 +144,13 @@ public final class RecordImport {
     var root = new Lineage.Ancestor(term, 0, revision);
     next.put(Lineage.KEY, Wire.encode(Lineage.class, new Lineage(List.of(root))));
     next.put(KnownDisks.KEY, Wire.encode(KnownDisks.class, KnownDisks.NONE));
-    next.keySet().removeAll(Set.of(IMPORTING, Fork.SERVERS));
+    next.keySet().removeAll(Set.of(IMPORTING, RecordCheck.SUCCESSOR, Fork.SERVERS));
 
     Optional<Place> before = Place.in(next);
     Volumes volumes = Volumes.above(List.of(records.store()), environment.files().mounts());
     long sinceTerm = before.map(Place::sinceTerm).orElse(root.term());
-    boolean ofOtherCluster = before.filter(it -> !it.owner().cluster().equals(cluster)).isPresent();
+    boolean ofOtherCluster =
+        before.filter(it -> !it.owner().cluster().equals(settings.cluster())).isPresent();
     if (ofOtherCluster || !next.containsKey(Imported.KEY)) {
       next.put(Imported.KEY, Wire.encode(Imported.class, new Imported(sinceTerm, ofOtherCluster)));
     }
@@ -167,7 +170,14 @@ public final class RecordImport {
   private void write(Map<String, byte[]> next) {
     Map<String, byte[]> own = metadata.initial();
     List<String> last =
-        List.of(Term.HEAD, Lineage.KEY, Place.KEY, KnownDisks.KEY, Imported.KEY, IMPORTING);
+        List.of(
+            Term.HEAD,
+            Lineage.KEY,
+            Place.KEY,
+            KnownDisks.KEY,
+            Imported.KEY,
+            RecordCheck.SUCCESSOR,
+            IMPORTING);
     Set<String> all = new TreeSet<>(own.keySet());
     all.addAll(next.keySet());
     List<String> differing = new ArrayList<>(all);

@@ -39,8 +39,9 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * surveying --the takeover has begun the log--> recording its {@link Place} --> writing
- *   | ^------------------------------a request fails, or the owner has changed-----'
- *   `--the store has another owner, or later records--> closed
+ *   | | ^----------------------------a request fails, or the owner has changed-----'
+ *   | `--these controllers are not yet the {@link Owner}--> claiming --> surveying
+ *   `--the store has a rival, or later records--> closed
  * </pre>
  *
  * <p>Seeing itself as the owner gives a cluster a lease on reads, which a successor waits out.
@@ -184,9 +185,9 @@ final class RecordLog implements MetadataStore, RecordGate {
     return copy.survey;
   }
 
-  /** The owner that the controllers' records name for the present store. */
-  Optional<Owner> recordedOwner() {
-    return copy.place().map(Place::owner);
+  /** The owner that these controllers have become in the present store. */
+  Optional<Owner> owner() {
+    return copy.claimed.or(() -> copy.place().map(Place::owner));
   }
 
   /** Whether there is a store that may yet give its first answer. */
@@ -198,7 +199,7 @@ final class RecordLog implements MetadataStore, RecordGate {
   public void await(Need need, Runnable action) {
     long write = need == Need.CURRENT ? exposed : writes;
     Waiter waiter = new Waiter(need, write, environment.scheduler().nowNanos(), action);
-    if (!closed && copy.store.isEmpty()) {
+    if (!closed && copy.isNeedless()) {
       action.run();
     } else if (!closed) {
       waiters.add(waiter);
@@ -218,7 +219,7 @@ final class RecordLog implements MetadataStore, RecordGate {
 
   @Override
   public boolean hasInherited() {
-    return copy.store.isEmpty() || copy.logged > 0;
+    return copy.isNeedless() || copy.logged > 0;
   }
 
   @Override
@@ -235,11 +236,9 @@ final class RecordLog implements MetadataStore, RecordGate {
     }
     List<Waiter> due = new ArrayList<>();
     List<Waiter> left = new ArrayList<>();
-    waiters.forEach(each -> (copy.store.isEmpty() || copy.meets(each) ? due : left).add(each));
+    waiters.forEach(each -> (copy.isNeedless() || copy.meets(each) ? due : left).add(each));
     waiters = left;
-    if (!copy.store.isEmpty()) {
-      copy.advance();
-    }
+    copy.advance();
     due.stream().filter(_ -> !closed).forEach(each -> each.action.run());
   }
 
@@ -267,6 +266,9 @@ final class RecordLog implements MetadataStore, RecordGate {
     /** The number of the last write that the store has, or 0. */
     long logged;
 
+    /** An owner that this leader has written, and may not have recorded yet. */
+    Optional<Owner> claimed = Optional.empty();
+
     private final RecordDirectory records;
     private final Optional<Place> former = Place.in(entries);
     private Optional<LogWriter> writer = Optional.empty();
@@ -291,6 +293,11 @@ final class RecordLog implements MetadataStore, RecordGate {
       records = new RecordDirectory(environment.files(), store, name);
     }
 
+    /** Whether the cluster has no store, and owes none that it had a last look. */
+    boolean isNeedless() {
+      return store.isEmpty() && mayMoveHere();
+    }
+
     boolean meets(Waiter waiter) {
       boolean isOwner = isSeenSince(waiter.sinceNanos - LEASE.toNanos()) && mayMoveHere();
       boolean isStored = logged >= waiter.write || Term.isBlank(entries);
@@ -310,6 +317,10 @@ final class RecordLog implements MetadataStore, RecordGate {
     }
 
     void advance() {
+      if (store.isEmpty()) {
+        leaveFormerStore();
+        return;
+      }
       boolean doubted =
           waiters.stream().anyMatch(each -> !isSeenSince(each.sinceNanos - LEASE.toNanos()));
       if (looking.isReady()
@@ -319,7 +330,7 @@ final class RecordLog implements MetadataStore, RecordGate {
               || looking.idleTicks() >= IDLE_CHECK_TICKS)) {
         look();
       }
-      if (begun && !mayMoveHere()) {
+      if (!mayMoveHere()) {
         lookAtFormerOwner();
         return;
       }
@@ -355,9 +366,21 @@ final class RecordLog implements MetadataStore, RecordGate {
           .map(it -> new RecordDirectory(environment.files(), it.store(), it.name()));
     }
 
-    /** Another store must not lift a fence. But a cluster can leave one that is gone for good. */
+    /**
+     * Another store, or none, must not lift a fence. But a cluster can leave one that is gone for
+     * good. A leader that has not begun answers only {@code status}.
+     */
     private boolean mayMoveHere() {
-      return sawFormerOwner || leaving.isAway() || left().isEmpty();
+      return !begun || sawFormerOwner || leaving.isAway() || left().isEmpty();
+    }
+
+    private void leaveFormerStore() {
+      if (!mayMoveHere()) {
+        lookAtFormerOwner();
+      } else if (begun && former.isPresent() && !placing) {
+        placing = true;
+        RecordLog.this.write(Map.of(), Set.of(Place.KEY, RecordCheck.SUCCESSOR), () -> {});
+      }
     }
 
     private void lookAtFormerOwner() {
@@ -366,11 +389,16 @@ final class RecordLog implements MetadataStore, RecordGate {
         Owner own = former.orElseThrow().owner();
         leaving.start(
             "look-at-former-records",
-            left::owner,
-            owner -> {
-              sawFormerOwner = true;
-              Optional<Owner> later =
-                  owner.filter(it -> it.generation() >= own.generation() && !it.equals(own));
+            () -> {
+              Optional<Owner> owner = left.owner();
+              if (store.isEmpty() && owner.equals(Optional.of(own))) {
+                // They would pass for the cluster's latest.
+                environment.files().delete(left.location());
+              }
+              return owner.filter(own::isBefore);
+            },
+            later -> {
+              sawFormerOwner = later.isEmpty();
               listener.accept(new Survey(left, later, Optional.empty(), false));
             },
             () -> {});
@@ -386,12 +414,16 @@ final class RecordLog implements MetadataStore, RecordGate {
       Volumes volumes = place().map(Place::volumes).orElse(Volumes.NONE);
       Optional<Owner> expected = opened;
       boolean blank = Term.isBlank(entries);
+      boolean needsMark = store.equals(settings.markedStore()) && !entries.containsKey(Term.HEAD);
       looking.start(
           "look-at-records",
           () -> {
             // Without its mount, a store only seems to be empty.
             if (PathCheck.lacksMount(environment.files(), volumes, store)) {
               throw new IOException("it lacks the file system of " + store + "; mount it there");
+            }
+            if (needsMark && !records.isInMarkedStore()) {
+              throw new IOException("it finds no records directory in " + store + "; mount it");
             }
             Optional<Owner> owner = records.owner();
             return expected.isPresent() && expected.equals(owner)
@@ -425,31 +457,51 @@ final class RecordLog implements MetadataStore, RecordGate {
           .anyMatch(each -> each.name().startsWith(name + "-"));
     }
 
-    /** A deposed leader cannot record a place, and so never writes under a later generation. */
     private void open(Survey found) {
       placing = true;
-      Optional<Place> before = place();
-      long generation = before.map(place -> place.owner().generation()).orElse(1L);
+      Optional<Owner> own = owner();
+      if (own.isPresent() && own.equals(found.owner)) {
+        recordPlace(own.get());
+      } else {
+        Owner next =
+            own.filter(it -> found.owner.filter(it::isBefore).isEmpty())
+                .orElseGet(() -> settings.ownerAfter(found.owner, term()));
+        // A deposed leader must not pass its successor, which would take it for a rival.
+        metadata.write(Map.of(), Set.of(), () -> scope.post(this::claim, next));
+      }
+    }
+
+    /** The survey that follows finds whatever an earlier owner has confirmed meanwhile. */
+    private void claim(Owner next) {
+      boolean hadPlace = place().isPresent();
+      writing.prepare(
+          "claim-records",
+          () -> {
+            if (hadPlace && new DatasetDirectory(environment.files(), store).mayLackItsMount()) {
+              throw new IOException("cannot see " + store + "; mount it, or make it again");
+            }
+            return records.setOwner(next);
+          },
+          owner -> {
+            claimed = Optional.of(owner);
+            surveyAgain();
+          },
+          this::surveyAgain);
+    }
+
+    /** A deposed leader cannot record a place, and so never writes under a later owner. */
+    private void recordPlace(Owner owner) {
       long sinceTerm = former.map(Place::sinceTerm).orElse(version().term());
       int fork = Fork.idIn(entries);
       writing.prepare(
           "open-records",
           () -> {
-            if (before.isPresent()
-                && new DatasetDirectory(environment.files(), store).mayLackItsMount()) {
-              throw new IOException("cannot see " + store + "; mount it, or make it again");
-            }
-            Optional<Owner> own = found.owner.filter(it -> it.cluster().equals(settings.cluster()));
-            Owner owner =
-                own.isPresent()
-                    ? own.get()
-                    : records.setOwner(new Owner(generation, settings.cluster()));
             Volumes volumes = Volumes.above(List.of(store), environment.files().mounts());
             return new Place(store, name, owner, fork, volumes, sinceTerm);
           },
           place -> {
             Map<String, byte[]> puts = Map.of(Place.KEY, Wire.encode(Place.class, place));
-            RecordLog.this.write(puts, Set.of(), () -> opened(place.owner()));
+            RecordLog.this.write(puts, Set.of(RecordCheck.SUCCESSOR), () -> opened(owner));
           },
           this::surveyAgain);
     }

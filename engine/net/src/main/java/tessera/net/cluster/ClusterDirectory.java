@@ -57,6 +57,7 @@ public final class ClusterDirectory {
   private final List<ControllerPorts> ports;
   private final String zooKeeper;
   private final String store;
+  private final String markedStore;
   private final String records;
   private @Nullable Credentials credentials;
 
@@ -66,7 +67,9 @@ public final class ClusterDirectory {
       List<ControllerPorts> ports,
       String zooKeeper,
       String store,
+      String markedStore,
       String records) {
+    this.markedStore = markedStore;
     this.store = store;
     this.records = records;
     this.path = path;
@@ -202,7 +205,7 @@ public final class ClusterDirectory {
       grown.addAll(ControllerPorts.derive(added, ports));
     }
     ClusterDirectory cluster =
-        new ClusterDirectory(path, id, List.copyOf(grown), zooKeeper, store, records);
+        new ClusterDirectory(path, id, List.copyOf(grown), zooKeeper, store, markedStore, records);
     cluster.writeSettings(path);
     return cluster;
   }
@@ -252,7 +255,19 @@ public final class ClusterDirectory {
   /** The same, for a new cluster that is to start from the records that have this name there. */
   public ClusterDirectory withStore(String location, String inherited) throws IOException {
     ClusterDirectory cluster =
-        new ClusterDirectory(path, id, ports, zooKeeper, location, inherited);
+        new ClusterDirectory(path, id, ports, zooKeeper, location, markedStore, inherited);
+    cluster.writeSettings(path);
+    return cluster;
+  }
+
+  /** A store that is known to have a directory for records, or empty. */
+  public String markedStore() {
+    return markedStore;
+  }
+
+  /** Writes that the present store is such a one. */
+  public ClusterDirectory withMarkedStore() throws IOException {
+    var cluster = new ClusterDirectory(path, id, ports, zooKeeper, store, store, records);
     cluster.writeSettings(path);
     return cluster;
   }
@@ -508,6 +523,7 @@ public final class ClusterDirectory {
     if (!store.isEmpty() && !store.startsWith("/") && !store.contains("://")) {
       throw new BadInputException("store must be an absolute path or a URI, not " + store);
     }
+    String marked = settings.containsKey("marked-store") ? take(settings, "marked-store") : "";
     String records = settings.containsKey("records") ? take(settings, "records") : "";
     List<ControllerPorts> ports = new ArrayList<>();
     while (settings.containsKey("controller." + ports.size())) {
@@ -518,7 +534,8 @@ public final class ClusterDirectory {
           "unknown settings " + new TreeSet<>(settings.stringPropertyNames()));
     }
     checkCount(ports.size(), zooKeeper);
-    return new ClusterDirectory(directory, id, List.copyOf(ports), zooKeeper, store, records);
+    return new ClusterDirectory(
+        directory, id, List.copyOf(ports), zooKeeper, store, marked, records);
   }
 
   private static String take(Properties settings, String name) {
@@ -568,7 +585,7 @@ public final class ClusterDirectory {
     String id = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     DurableFiles.createDirectoryForOwner(directory);
     return new ClusterDirectory(
-        directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper, "", "");
+        directory.toAbsolutePath(), id, List.copyOf(ports), zooKeeper, "", "", "");
   }
 
   private ClusterDirectory withAuthority(Duration validity) throws IOException {
@@ -591,6 +608,9 @@ public final class ClusterDirectory {
     text.append("\nzookeeper=").append(zooKeeper);
     if (!store.isEmpty()) {
       text.append("\nstore=").append(store.replace("\\", "\\\\"));
+    }
+    if (!markedStore.isEmpty()) {
+      text.append("\nmarked-store=").append(markedStore.replace("\\", "\\\\"));
     }
     if (!records.isEmpty()) {
       text.append("\nrecords=").append(records);
