@@ -136,20 +136,21 @@ public sealed interface EpochMessage {
       implements EpochMessage {}
 
   /**
-   * Down the tree: make ready for a move in the background, and answer with {@link Prepared}. The
-   * next is sent only after that.
+   * Down the tree: make ready for a move in the background, and answer with {@link Prepared}. Give
+   * up any earlier one, and answer that too.
    *
    * @param nextOwners each partition's, or -1 if that is not a member yet
    * @param leaving the members that will then be gone
    * @param loaded whether the epoch has finished loading
    */
-  record Prepare(int[] nextOwners, int[] leaving, boolean loaded) implements EpochMessage {}
+  record Prepare(int number, int[] nextOwners, int[] leaving, boolean loaded)
+      implements EpochMessage {}
 
   /**
    * Up the tree: a subtree has done what it can for the move, and whether it got all that it asked
    * for.
    */
-  record Prepared(boolean whole) implements EpochMessage {}
+  record Prepared(int number, boolean whole) implements EpochMessage {}
 
   /** What a worker that makes ready for a move asks of another's input table. */
   record HandoverRequest(long id, int input, byte[] request) implements EpochMessage {}

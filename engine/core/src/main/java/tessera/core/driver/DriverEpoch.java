@@ -457,8 +457,8 @@ public final class DriverEpoch {
       }
 
       @Override
-      public void onOwners() {
-        leader.tell(new DriverMessage.OnOwners());
+      public void onOwners(boolean preparable) {
+        leader.tell(new DriverMessage.OnOwners(preparable));
       }
 
       @Override

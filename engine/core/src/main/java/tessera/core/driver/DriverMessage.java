@@ -245,7 +245,7 @@ public final class DriverMessage {
   public record AboutToPass(boolean endsRounds) implements ToLeader {}
 
   /** See {@code Steps.onOwners}. */
-  public record OnOwners() implements ToLeader {}
+  public record OnOwners(boolean preparable) implements ToLeader {}
 
   /** A barrier. The history is given as its change since the last such message. */
   public record Reached(

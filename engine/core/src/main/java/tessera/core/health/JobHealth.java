@@ -204,8 +204,12 @@ public final class JobHealth {
     return Math.max(idle, activity.firstLoad ? ledger.busy(outlier) : 0);
   }
 
-  /** Charges one tick to the members for whose removal the job is waiting. */
+  /**
+   * Charges one tick to the members for whose removal the job is waiting. They stay named
+   * meanwhile.
+   */
   public void chargeInFull(List<Member> slow) {
+    slow.forEach(worker -> ledger.findingOn(worker).ifPresent(ledger::nameSlow));
     slow.forEach(
         worker ->
             suspects.computeIfPresent(worker, (_, each) -> each.plus(TICK_SECONDS, TICK_SECONDS)));
@@ -285,16 +289,6 @@ public final class JobHealth {
    */
   public void startsAgainAfter(double seconds) {
     abandonedSeconds += seconds;
-  }
-
-  /** Whether it is gathering evidence against a member, which may soon be left out. */
-  public boolean hasOpenSuspicion(List<Member> members) {
-    return !named()
-        .containsAll(
-            Stream.concat(
-                    suspects.keySet().stream(),
-                    ledger.outliers(members).stream().map(Finding::worker))
-                .toList());
   }
 
   /** Those of the workers that are named slow, and that a new epoch would do without. */

@@ -70,8 +70,12 @@ public interface Steps {
   /** Says what the following steps are for, in a few words for the user. */
   default void doing(String activity) {}
 
-  /** Says that owners now begin work on their partitions which is lost if those move. */
-  default void onOwners() {}
+  /**
+   * Says that owners now begin work on their partitions which is lost if those move.
+   *
+   * @param preparable whether a next owner's {@link InputTable#prepare} does that work
+   */
+  default void onOwners(boolean preparable) {}
 
   /**
    * Counts parts of the load that are done, or that workers were found to hold. An epoch whose
@@ -149,8 +153,8 @@ public interface Steps {
       }
 
       @Override
-      public void onOwners() {
-        all.onOwners();
+      public void onOwners(boolean preparable) {
+        all.onOwners(preparable);
       }
 
       @Override

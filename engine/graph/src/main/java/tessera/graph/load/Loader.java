@@ -385,7 +385,7 @@ final class Loader {
     steps.progressed(held.progress());
     double heldShare = 1 - (double) held.missing().length / placement.partitions();
     if (!held.isComplete()) {
-      steps.onOwners();
+      steps.onOwners(/* preparable= */ true);
       if (held.missing().length > 0) {
         finalRows = rows.get();
         fetch(held.missing(), layout.partitioning);
@@ -399,6 +399,7 @@ final class Loader {
       held = run(new Command.Draft(built));
     }
     if (!held.isComplete()) {
+      steps.onOwners(/* preparable= */ false);
       beginning(EXCHANGING, layout.partitioning, heldShare);
       steps.run(encode(new Command.ExchangeKeys(held.exchange())), Map.of());
       held = run(new Command.ReplyToKeys());

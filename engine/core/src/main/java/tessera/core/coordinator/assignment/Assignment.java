@@ -61,7 +61,7 @@ public final class Assignment {
       Optional<Owners> before,
       List<Member> members,
       boolean even,
-      ToDoubleFunction<Member> pace) {
+      Function<Member, Optional<Double>> slowness) {
     if (before.isEmpty()) {
       return first(members, requestedPartitions(metadata, members));
     } else if (metadata.inputs.get().isEmpty()) {
@@ -70,7 +70,7 @@ public final class Assignment {
     return next(
         before.get(),
         members,
-        pace,
+        slowness,
         sizes(metadata.inputs.get().get(), before.get().owners().length));
   }
 
@@ -178,13 +178,16 @@ public final class Assignment {
   /**
    * Leaves survivors their partitions, and spreads the rest.
    *
-   * @param pace how long a worker takes over a partition, where 1 is usual
+   * @param slowness how long a worker's thread takes for a given work, if that is known; 1 is usual
    * @param sizes how much work each partition is; none is 0
    */
   static Owners next(
-      Owners before, List<Member> members, ToDoubleFunction<Member> pace, double[] sizes) {
+      Owners before,
+      List<Member> members,
+      Function<Member, Optional<Double>> slowness,
+      double[] sizes) {
     int[] owners = survivingOwners(before, members);
-    placeOrphans(owners, sizes, members.stream().mapToDouble(pace).toArray());
+    placeOrphans(owners, sizes, members.stream().map(slowness).toList());
     return new Owners(members, owners, Math.max(before.mostWorkers(), members.size()));
   }
 
@@ -219,13 +222,12 @@ public final class Assignment {
 
   /**
    * Spreads the partitions whose owner is -1 over as many workers as it can, since the job stands
-   * still until all are loaded. An idle newcomer gets one fewer than others, since its code has yet
-   * to be compiled. Among equals they go to whoever would end a round soonest, largest first.
-   *
-   * @param paces how long each worker takes over one of its partitions, where 1 is usual
+   * still until all are loaded. So a worker that is half as fast gets its first when others get
+   * their second. An idle newcomer gets one fewer than others, since its code has yet to be
+   * compiled. Among equals they go to whoever would end a round soonest, largest first.
    */
-  private static void placeOrphans(int[] owners, double[] sizes, double[] paces) {
-    int workers = paces.length;
+  private static void placeOrphans(int[] owners, double[] sizes, List<Optional<Double>> slowness) {
+    int workers = slowness.size();
     double[] loads = new double[workers];
     int[] counts = new int[workers];
     List<Integer> orphans = new ArrayList<>();
@@ -243,13 +245,16 @@ public final class Assignment {
     Arrays.setAll(usual, w -> counts[w] == 0 ? all / sizes.length : loads[w] / counts[w]);
     double allUsual = Arrays.stream(usual).sum();
 
+    double[] paces = new double[workers];
+    Arrays.setAll(paces, w -> slowness.get(w).orElse(allUsual / workers / usual[w]));
     int[] taken = new int[workers];
     orphans.sort(Comparator.comparingDouble(partition -> -sizes[partition]));
     for (int partition : orphans) {
       Comparator<Integer> bestFirst =
           Comparator.comparing((Integer w) -> loads[w] >= MAX_SHARE * all * usual[w] / allUsual)
-              .thenComparingInt(w -> taken[w] + (counts[w] == 0 ? 1 : 0))
-              .thenComparingDouble(w -> (loads[w] + sizes[partition]) * (paces[w] / usual[w]))
+              .thenComparingLong(
+                  w -> Math.round((taken[w] + (counts[w] == 0 ? 2 : 1)) * Math.max(1, paces[w])))
+              .thenComparingDouble(w -> (loads[w] + sizes[partition]) * paces[w])
               .thenComparing(Comparator.reverseOrder());
       int receiver = IntStream.range(0, workers).boxed().min(bestFirst).orElseThrow();
       owners[partition] = receiver;

@@ -57,6 +57,7 @@ final class Barrier {
   private List<Member> otherHolders = List.of();
   private @Nullable Consumer<Report> open;
   private Consumer<EpochMessage.Measured> onMeasured = _ -> {};
+  private int preparations;
   private boolean preparing;
   private boolean wholly;
 
@@ -113,11 +114,15 @@ final class Barrier {
     streams.send(CommandTree.ROOT, new EpochMessage.Measure());
   }
 
-  /** Has the members make ready for a move, beside the steps, if all have joined. One at a time. */
-  void prepare(EpochMessage.Prepare move) {
+  /**
+   * Has the members make ready for a move, beside the steps, if all have joined. They give up any
+   * earlier one. The arguments are those of {@link EpochMessage.Prepare}.
+   */
+  void prepare(int[] nextOwners, int[] leaving, boolean loaded) {
     if (step > 0) {
       preparing = true;
-      streams.send(CommandTree.ROOT, move);
+      streams.send(
+          CommandTree.ROOT, new EpochMessage.Prepare(++preparations, nextOwners, leaving, loaded));
     }
   }
 
@@ -215,9 +220,9 @@ final class Barrier {
       onFilesDurable.accept(durable);
     } else if (message instanceof EpochMessage.Measured measured) {
       onMeasured.accept(measured);
-    } else if (message instanceof EpochMessage.Prepared(boolean whole)) {
+    } else if (message instanceof EpochMessage.Prepared(int number, boolean whole)) {
       wholly = whole;
-      preparing = false;
+      preparing = number < preparations;
     } else if (message instanceof Report report && report.step() == step && waiter != null) {
       open = null;
       slowestMicros.merge(report.slowest(), report.computeMicros(), Long::sum);

@@ -237,7 +237,7 @@ final class Epoch {
       }
       case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
       case DriverMessage.LoadReached(var section) -> repeatedLoad.began(section, members(), now());
-      case DriverMessage.OnOwners _ -> rebalancing.ownersHaveBegun();
+      case DriverMessage.OnOwners(boolean preparable) -> rebalancing.onOwners(preparable);
       case DriverMessage.AboutToPass(boolean endsRounds) -> {
         nextIsPass = true;
         if (endsRounds) {
@@ -413,9 +413,7 @@ final class Epoch {
     metadata.events.add(
         reached.numbered() ? "round" : "pass",
         EventFields.withSlowest(results.details(), barrier.takeSlowest()));
-    if (!metadata.job().serves()) {
-      rebalancing.balancer.reached(round, results.expectedRounds());
-    }
+    rebalancing.balancer.reached(round, results.expectedRounds());
     checkpoints.calls.handled(results.replies());
     if (results.hasRows()) {
       checkpoints.suspend();

@@ -37,9 +37,7 @@ final class EpochMembers {
   /** The workers that the latest epoch began without, because the job fails on them, and why. */
   private Map<Member, String> excluded = Map.of();
 
-  private Map<Member, Double> computeTimes = Map.of();
   private boolean tight;
-  private boolean keptSpares;
 
   /** The owners that a move aims at. It may take two epochs, if newcomers must first join. */
   private Optional<JobMetadata.Owners> aim = Optional.empty();
@@ -130,8 +128,8 @@ final class EpochMembers {
         ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
     // After a fault, those that have fetched a lost worker's partitions should still get them.
     boolean adopts = moving && aimIsDue;
-    JobMetadata.Owners owners =
-        moving ? ownersAmong(members, adopts, aim.isEmpty()) : ownersAfterFault(members);
+    JobMetadata.Owners owners = ownersAmong(members, adopts, moving && aim.isEmpty());
+    experience.speeds.keepOnly(health.eligible());
     aim = aim.filter(each -> moving && !aimIsDue && members.containsAll(each.members()));
     aimIsDue = false;
     room.had(members, members.size());
@@ -154,25 +152,7 @@ final class EpochMembers {
         before,
         members,
         even || !experience.haveOwnersBegun(),
-        worker -> computeTimes.getOrDefault(worker, 1.0));
-  }
-
-  /**
-   * While spare copies are kept, a newcomer warms up on those for one epoch. Its first partition
-   * would otherwise take it several times as long as others need for theirs.
-   */
-  private JobMetadata.Owners ownersAfterFault(List<Member> members) {
-    Set<Member> before =
-        Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(members));
-    List<Member> warm = members.stream().filter(before::contains).toList();
-    if (!keptSpares || !health.canMakeDoWith(warm, members)) {
-      return ownersAmong(members);
-    }
-    JobMetadata.Owners owners = ownersAmong(warm);
-    return new JobMetadata.Owners(
-        members,
-        Assignment.survivingOwners(owners, members),
-        Math.max(owners.mostWorkers(), members.size()));
+        experience.speeds::slownessOf);
   }
 
   /** Who would own what, if only these workers were left. */
@@ -196,12 +176,6 @@ final class EpochMembers {
 
   boolean isTight() {
     return tight;
-  }
-
-  /** Partitions that lose their owner go to the members that were quick in the last epoch. */
-  void epochEnded(Epoch epoch) {
-    computeTimes = epoch.rebalancing.balancer.relativeTimes();
-    keptSpares = epoch.rebalancing.hasKeptSpares();
   }
 
   /** The job has got further on these members. */

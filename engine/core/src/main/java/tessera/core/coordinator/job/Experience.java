@@ -11,10 +11,17 @@ final class Experience {
   /** Losses are frequent if recoveries take over this fraction of the time. */
   private static final int RECOVERING_FRACTION = 4;
 
+  final Speeds speeds;
+
   private final TickClock clock;
   private final long begunTick;
   private boolean ownersHaveBegun;
-  private long ownersTicks;
+
+  /** Whether what a first load is doing could be done beside rounds. */
+  private boolean preparable;
+
+  private long preparableTicks;
+  private long unpreparableTicks;
   private int losses;
   private long lastDeathTick = -BURST_TICKS;
 
@@ -24,12 +31,14 @@ final class Experience {
   Experience(TickClock clock) {
     this.clock = clock;
     begunTick = clock.now();
+    speeds = new Speeds(clock);
   }
 
-  /** From now on a first load loses work if partitions move. */
-  void ownersHaveBegun() {
-    ownersTicks = ownersHaveBegun ? ownersTicks : 0;
+  /** See {@code Steps.onOwners}. */
+  void onOwners(boolean canBePrepared) {
+    unpreparableTicks = ownersHaveBegun ? unpreparableTicks : 0;
     ownersHaveBegun = true;
+    preparable = canBePrepared;
   }
 
   boolean haveOwnersBegun() {
@@ -37,12 +46,23 @@ final class Experience {
   }
 
   void tickOfFirstLoad() {
-    ownersTicks++;
+    preparableTicks += preparable ? 1 : 0;
+    unpreparableTicks += preparable ? 0 : 1;
   }
 
-  /** How long the part of the load took that a new owner repeats. */
-  double ownersSeconds() {
-    return (double) ownersTicks / Ticks.PER_SECOND;
+  /** Whether the job's owners are known to lay their partitions out. */
+  boolean laysOut() {
+    return ownersHaveBegun;
+  }
+
+  /** How long the part of the load took that a next owner repeats beside the rounds. */
+  double preparableSeconds() {
+    return (double) preparableTicks / Ticks.PER_SECOND;
+  }
+
+  /** The same for the part that it repeats in the pause of a move. */
+  double unpreparableSeconds() {
+    return (double) unpreparableTicks / Ticks.PER_SECOND;
   }
 
   void workersDied() {

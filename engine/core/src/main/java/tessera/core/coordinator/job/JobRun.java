@@ -452,7 +452,7 @@ public final class JobRun implements Launcher.Listener {
       health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
       attempts.noteProgress(epoch);
-      members.epochEnded(epoch);
+
       epoch.close(over);
       epoch = null;
       invalidateEpoch();

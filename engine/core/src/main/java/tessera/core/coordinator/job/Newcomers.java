@@ -86,9 +86,9 @@ final class Newcomers {
         IntStream.range(0, has.length)
             .filter(
                 each ->
-                    due[each] > has[each] + 1
-                        || (has[each] == 0 && due[each] > 0)
-                        || !members.contains(workers.get(each)))
+                    !members.contains(workers.get(each))
+                        || (!wasRelieved(workers.get(each))
+                            && (due[each] > has[each] + 1 || (has[each] == 0 && due[each] > 0))))
             .mapToObj(workers::get)
             .toList();
     waitedTicks = underused.isEmpty() ? 0 : waitedTicks + 1;
@@ -102,8 +102,15 @@ final class Newcomers {
         || underused.stream().allMatch(each -> ledger.ticksAlive(each) < ticks)) {
       return Optional.empty();
     }
-    long[] taken = new long[has.length];
-    int[] after = shares.owners().clone();
+    return Optional.of(inPart(shares, tableBytes));
+  }
+
+  /** As much of a move as clients can wait for. */
+  Owners inPart(Owners aim, long tableBytes) {
+    List<Member> workers = aim.members();
+    int[] before = Assignment.survivingOwners(metadata.owners.get().orElseThrow(), workers);
+    long[] taken = new long[workers.size()];
+    int[] after = aim.owners().clone();
     for (int partition = 0; partition < after.length; partition++) {
       int owner = after[partition];
       if (taken[owner] >= RESTORED_BYTES * workers.get(owner).threads()) {
@@ -112,7 +119,12 @@ final class Newcomers {
         taken[owner] += tableBytes / after.length;
       }
     }
-    return Optional.of(new Owners(workers, after, shares.mostWorkers()));
+    return new Owners(workers, after, aim.mostWorkers());
+  }
+
+  /** Its share is the {@link Balancer}'s matter, or the two would undo each other's moves. */
+  private boolean wasRelieved(Member worker) {
+    return !next.isTight() && next.experience.speeds.wasRelieved(worker);
   }
 
   /**
@@ -122,7 +134,14 @@ final class Newcomers {
     double median =
         workers.stream().mapToDouble(next::tableRoom).sorted().toArray()[workers.size() / 2];
     double most = next.isTight() ? Double.MAX_VALUE : median;
-    return Assignment.spread(present, workers, each -> Math.min(most, next.tableRoom(each)));
+    return Assignment.spread(
+        present, workers, each -> Math.min(most, next.tableRoom(each)) / slownessOf(each));
+  }
+
+  private double slownessOf(Member worker) {
+    return wasRelieved(worker)
+        ? Math.max(1, next.experience.speeds.slownessOf(worker).orElse(1.0))
+        : 1;
   }
 
   private static int[] counts(int[] owners, List<Member> workers) {

@@ -3,6 +3,7 @@ package tessera.core.coordinator.job;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.coordinator.assignment.Assignment;
@@ -15,7 +16,6 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.store.Manifest;
 import tessera.core.task.Ticks;
-import tessera.protocol.EpochMessage;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -30,8 +30,9 @@ import tessera.protocol.Status;
  *   ^------------a batch job's checkpoint is stuck--'  `--a slow worker delays it--> roll back
  * </pre>
  *
- * <p>While it is <em>preparing</em>, the job runs on, and the next owners fetch the input that they
- * will adopt. Only members can, so newcomers first join by a move of no partitions. Rounds are held
+ * <p>While it is <em>preparing</em>, the job runs on, and the next owners fetch and lay out the
+ * input that they will adopt. A move for balance is called off if it ceases to pay meanwhile. Only
+ * members can, so newcomers first join as <em>reserves</em>, which own nothing. Rounds are held
  * while it is <em>saving</em>, which a load skips. In the next epoch workers keep their tables, and
  * only the adopted partitions are restored. A partition thus has one owner in each epoch, and a
  * fault at any point is an ordinary one.
@@ -78,7 +79,6 @@ final class Rebalancing {
 
   private boolean restored;
   private boolean lacksSpares;
-  private boolean keptSpares;
 
   /** How long the set-up has taken, less its waiting for slow members. */
   private double setUpTicks;
@@ -96,10 +96,13 @@ final class Rebalancing {
   private @Nullable PendingMove move;
   private long noMoveBeforeTick;
 
-  /** Whether a move turned out not to pay. This epoch then proposes no other. */
+  /** Whether a move could not be prepared. This epoch then proposes no other. */
   private boolean calledOff;
 
   private @Nullable Preparation preparation;
+
+  /** The recorded checkpoint when it was last seen to be under way. */
+  private long checkpointWhilePreparing;
 
   Rebalancing(
       HealthLedger ledger,
@@ -127,6 +130,7 @@ final class Rebalancing {
   void restored() {
     restored = true;
     savedTick = now;
+    balancer.times.begin();
     if (!loadsAll) {
       next.experience.reloaded(setUpTicks);
     }
@@ -135,32 +139,31 @@ final class Rebalancing {
   }
 
   /** The next death may come before this load or recovery ends, so spares do not wait for that. */
-  void ownersHaveBegun() {
-    next.experience.ownersHaveBegun();
-    lacksSpares |= !restored;
+  void onOwners(boolean preparable) {
+    next.experience.onOwners(preparable);
+    lacksSpares |= !restored && preparable;
     keepSpares();
   }
 
-  /** With a second copy of what is built, a recovery need not make the lost part again. */
+  /**
+   * With a second copy of what is built, a recovery need not make the lost part again. A store has
+   * one.
+   */
   private void keepSpares() {
     if (lacksSpares
         && hasInputToFetch()
         && members.size() > 1
-        && areLossesFrequent()
+        && metadata.spec().store().isEmpty()
+        && next.experience.areLossesFrequent()
         && preparation == null
         && !barrier.isPreparing()) {
       lacksSpares = false;
-      keptSpares = true;
-      barrier.prepare(
-          new EpochMessage.Prepare(
-              Assignment.understudies(metadata.owners.get().orElseThrow()),
-              IntStream.range(0, members.size()).toArray(),
-              restored));
-    }
-  }
 
-  boolean areLossesFrequent() {
-    return next.experience.areLossesFrequent();
+      barrier.prepare(
+          Assignment.understudies(metadata.owners.get().orElseThrow()),
+          IntStream.range(0, members.size()).toArray(),
+          restored);
+    }
   }
 
   /** A recovery that a death has cut short would have taken at least as long as it had lasted. */
@@ -168,10 +171,6 @@ final class Rebalancing {
     if (!restored) {
       next.experience.reloaded(setUpTicks);
     }
-  }
-
-  boolean hasKeptSpares() {
-    return keptSpares;
   }
 
   /** A round or a pass begins. */
@@ -434,10 +433,7 @@ final class Rebalancing {
             .mapToLong(grace -> (long) (PREPARATION_OF_GRACE * grace))
             .reduce(LEAVING_PREPARATION_TICKS, Math::min);
     long untilTick = Math.min(now + ticks, earlier == null ? Long.MAX_VALUE : earlier.untilTick);
-    if (barrier.isPreparing()) {
-      preparation = new Preparation(cause, List.of(), untilTick);
-      return;
-    }
+
     preparation = new Preparation(cause, leaving, untilTick);
     List<Member> staying = members.stream().filter(Set.copyOf(chosen)::contains).toList();
     // If most leave, newcomers must take their partitions, or the few that stay would have too
@@ -450,8 +446,8 @@ final class Rebalancing {
   private void prepare(Owners owners, List<Member> leaving) {
     next.aimAt(Optional.of(owners), true);
     int[] ranks = leaving.stream().mapToInt(members::indexOf).toArray();
-    barrier.prepare(
-        new EpochMessage.Prepare(Assignment.survivingOwners(owners, members), ranks, restored));
+    balancer.preparing(Optional.of(owners));
+    barrier.prepare(Assignment.survivingOwners(owners, members), ranks, restored);
   }
 
   /** A serving job's input is in its checkpoints. */
@@ -462,17 +458,46 @@ final class Rebalancing {
 
   private Optional<PendingMove> moveIfPrepared() {
     Preparation pending = preparation;
-    if (pending == null || (barrier.isPreparing() && now < pending.untilTick)) {
+    if (pending != null && pending.isForBalance()) {
+      return balanceIfPrepared(pending);
+    } else if (pending == null || (barrier.isPreparing() && now < pending.untilTick)) {
+      return Optional.empty();
+    } else if (restored && !barrier.isPrepared() && members.stream().noneMatch(ledger::isLeaving)) {
+      calledOff = true;
+      return callOff();
+    }
+    preparation = null;
+    return Optional.of(new PendingMove(pending.cause, now, List.of()));
+  }
+
+  /** Rounds go on while an earlier checkpoint is in flight, since the move needs its own. */
+  private Optional<PendingMove> balanceIfPrepared(Preparation pending) {
+    Owners aim = next.aim().orElseThrow();
+    calledOff = !barrier.isPreparing() && !barrier.isPrepared();
+    if (calledOff || !balancer.stillPays(aim, checkpointSeconds())) {
+      return callOff();
+    } else if (barrier.isPreparing()) {
+      checkpointWhilePreparing = savedCheckpoint;
+      return Optional.empty();
+    } else if (!checkpoints.state.isIdle() && checkpointWhilePreparing == savedCheckpoint) {
       return Optional.empty();
     }
     preparation = null;
-    boolean pays = barrier.isPrepared() && (balancer.hasRoundsLeft() || !pending.isForBalance());
-    if (restored && !pays && members.stream().noneMatch(ledger::isLeaving)) {
-      calledOff = true;
-      next.aimAt(Optional.empty(), false);
-      return Optional.empty();
-    }
+    balancer.adopting(aim);
     return Optional.of(new PendingMove(pending.cause, now, List.of()));
+  }
+
+  /** Preparing for the present owners stops the work, and frees what it has made. */
+  private Optional<PendingMove> callOff() {
+    preparation = null;
+    next.aimAt(Optional.empty(), false);
+    balancer.preparing(Optional.empty());
+    barrier.prepare(barrier.plan.owners(), new int[0], restored);
+    return Optional.empty();
+  }
+
+  private double checkpointSeconds() {
+    return checkpoints.state.lastTookNanos() / 1e9;
   }
 
   /** A first load goes on in the next epoch, which costs only the tasks that are running. */
@@ -493,7 +518,6 @@ final class Rebalancing {
         || checkpoints.state.topUpProblem().isPresent()
         || !Set.copyOf(chosen).containsAll(members)
         || barrier.isPreparing()
-        || health.hasOpenSuspicion(members)
         || (hasInputToFetch() && newcomers.areStillStarting(executors))) {
       return Optional.empty();
     }
@@ -510,6 +534,9 @@ final class Rebalancing {
       preparation = new Preparation(cause, List.of(), Long.MAX_VALUE);
       prepare(better.get(), List.of());
       return Optional.empty();
+    }
+    if (joining.isEmpty()) {
+      balancer.adopting(better.get());
     }
     health.takeBack(joining);
     next.aimAt(better, !prepares);
@@ -529,11 +556,18 @@ final class Rebalancing {
             .flatMap(each -> barrier.progressOf(each).stream())
             .mapToLong(Message.JobProgress::mutableBytes)
             .sum();
-    return metadata.job().serves() || next.isTight()
-        ? newcomers.byMemory(chosen, setUpTicks, tableBytes)
-        : balancer.propose(
-            chosen,
-            each -> next.tableRoom(each) / Math.max(1, tableBytes),
-            checkpoints.state.lastTookNanos() / 1e9);
+    ToDoubleFunction<Member> tableShare = each -> next.tableRoom(each) / Math.max(1, tableBytes);
+    if (next.isTight()) {
+      return newcomers.byMemory(chosen, setUpTicks, tableBytes);
+    } else if (!metadata.job().serves()) {
+      return balancer.propose(chosen, tableShare, checkpointSeconds());
+    }
+    return newcomers
+        .byMemory(chosen, setUpTicks, tableBytes)
+        .or(
+            () ->
+                balancer
+                    .propose(members, tableShare, checkpointSeconds())
+                    .map(aim -> newcomers.inPart(aim, tableBytes)));
   }
 }

@@ -1,5 +1,6 @@
 package tessera.core.worker.epoch;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import tessera.core.kernel.KernelInput;
 import tessera.core.shuffle.EpochContext;
+import tessera.core.step.Aborted;
 import tessera.core.step.Handover;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
@@ -29,18 +31,23 @@ final class MoveParticipant {
   private final Scope scope;
   private final Supplier<List<KernelInput>> inputs;
   private final TaskQueue answers;
+  private final TaskQueue preparations;
   private final Map<Long, CompletableFuture<byte[]>> asked = new HashMap<>();
   private final Map<Integer, Long> busyMicros = new TreeMap<>();
   private final Map<Integer, Long> kernelMicros = new TreeMap<>();
   private long nextId;
   private int measured;
-  private int prepared;
-  private boolean allWhole = true;
+
+  /** By the number of a move, the answers so far of this worker and its children. */
+  private final Map<Integer, List<Boolean>> prepared = new HashMap<>();
+
+  private volatile int latestMove;
 
   MoveParticipant(EpochContext context, Supplier<List<KernelInput>> inputs) {
     this.context = context;
     this.inputs = inputs;
     scope = context.scope();
+    preparations = new TaskQueue(scope, "prepare", 1);
     answers = new TaskQueue(scope, "hand over", context.member().threads());
   }
 
@@ -71,24 +78,44 @@ final class MoveParticipant {
             move.nextOwners(),
             move.leaving(),
             move.loaded());
-    scope.start(
-        "prepare",
-        () -> {
-          boolean whole = true;
-          for (int input = 0; input < inputs.get().size(); input++) {
-            whole &= inputs.get().get(input).prepare(handover, new Threads(input));
-          }
-          scope.post(this::prepared, whole);
-        });
+    latestMove = move.number();
+    preparations.add(
+        _ ->
+            scope.post(
+                this::prepared,
+                new EpochMessage.Prepared(move.number(), prepare(move.number(), handover))));
+  }
+
+  private boolean prepare(int move, Handover handover) throws IOException {
+    try {
+      boolean whole = true;
+      for (int input = 0; input < inputs.get().size(); input++) {
+        check(move);
+        whole &= inputs.get().get(input).prepare(handover, new Threads(move, input));
+      }
+      return whole;
+    } catch (Aborted _) {
+      return false;
+    }
+  }
+
+  /** A later move ends the work for this one, as the end of the epoch does. */
+  private void check(int move) {
+    scope.checkAborted();
+    if (move != latestMove) {
+      throw new Aborted();
+    }
   }
 
   /** A child's subtree is ready, or this worker itself. */
-  void prepared(boolean whole) {
-    allWhole &= whole;
-    if (++prepared > context.children().length) {
-      context.streams().send(context.parent(), new EpochMessage.Prepared(allWhole));
-      prepared = 0;
-      allWhole = true;
+  void prepared(EpochMessage.Prepared answer) {
+    List<Boolean> all = prepared.computeIfAbsent(answer.number(), _ -> new ArrayList<>());
+    all.add(answer.whole());
+    if (all.size() > context.children().length) {
+      prepared.remove(answer.number());
+      context
+          .streams()
+          .send(context.parent(), new EpochMessage.Prepared(answer.number(), !all.contains(false)));
     }
   }
 
@@ -109,9 +136,11 @@ final class MoveParticipant {
   }
 
   private final class Threads implements TaskThreads {
+    private final int move;
     private final int input;
 
-    Threads(int input) {
+    Threads(int move, int input) {
+      this.move = move;
       this.input = input;
     }
 
@@ -120,34 +149,44 @@ final class MoveParticipant {
       return context.member().threads();
     }
 
-    /** What any thread throws ends the epoch, and so the others. */
+    /** Whatever else than {@link Aborted} a thread throws ends the epoch, and so the others. */
     @Override
     public void forEach(int items, Work work) {
       AtomicInteger next = new AtomicInteger();
       List<CompletableFuture<Boolean>> ends = new ArrayList<>();
       for (int index = 0; index < Math.min(items, count()); index++) {
-        TaskThread thread = new BackgroundThread(input, index);
+        TaskThread thread = new BackgroundThread(move, input, index);
         CompletableFuture<Boolean> ended = new CompletableFuture<>();
         ends.add(ended);
         scope.start(
             "prepare " + index,
             () -> {
-              for (int item = next.getAndIncrement(); item < items; item = next.getAndIncrement()) {
-                scope.checkAborted();
-                work.run(thread, item);
+              try {
+                for (int item = next.getAndIncrement();
+                    item < items;
+                    item = next.getAndIncrement()) {
+                  check(move);
+                  work.run(thread, item);
+                }
+                ended.complete(true);
+              } catch (Aborted _) {
+                ended.complete(false);
               }
-              ended.complete(true);
             });
       }
-      ends.forEach(scope::await);
+      if (ends.stream().map(scope::await).toList().contains(false)) {
+        throw new Aborted();
+      }
     }
   }
 
   private final class BackgroundThread implements TaskThread {
+    private final int move;
     private final int input;
     private final int index;
 
-    BackgroundThread(int input, int index) {
+    BackgroundThread(int move, int input, int index) {
+      this.move = move;
       this.input = input;
       this.index = index;
     }
@@ -183,6 +222,7 @@ final class MoveParticipant {
     @Override
     public <T> T await(CompletableFuture<T> answer) {
       T value = scope.await(answer);
+      check(move);
       if (value instanceof byte[] bytes && bytes.length == 0) {
         throw new Handover.Withdrawn();
       }
@@ -196,7 +236,7 @@ final class MoveParticipant {
 
     @Override
     public void checkAborted() {
-      scope.checkAborted();
+      check(move);
     }
   }
 }

@@ -228,7 +228,7 @@ public final class WorkerEpoch {
         moves.prepare(prepare);
       }
       case EpochMessage.Measured measured -> moves.measured(measured);
-      case EpochMessage.Prepared(boolean whole) -> moves.prepared(whole);
+      case EpochMessage.Prepared prepared -> moves.prepared(prepared);
       case EpochMessage.HandoverRequest request -> moves.received(sender, request);
       case EpochMessage.HandoverReply reply -> moves.received(reply);
       case EpochMessage.Probe probe -> health.received(sender, probe);

@@ -15,7 +15,11 @@ class AssignmentTest {
   void aDeathMovesOnlyTheDeadWorkersPartitionsAndTheFastestTakeThem() {
     Owners before = Assignment.first(workers(0, 64), 0);
     Owners after =
-        Assignment.next(before, workers(1, 64), w -> w.incarnation() <= 8 ? 0.6 : 1, alike(before));
+        Assignment.next(
+            before,
+            workers(1, 64),
+            w -> Optional.of(w.incarnation() <= 8 ? 0.6 : 1),
+            alike(before));
 
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(Arrays.copyOf(loads(after), 8)).containsOnly(9);
@@ -33,7 +37,7 @@ class AssignmentTest {
   @Test
   void recoverySpreadsLostPartitionsAlthoughAReplacementIsIdle() {
     Owners before = Assignment.first(workers(0, 16), 128);
-    Owners after = Assignment.next(before, workers(1, 17), _ -> 1, alike(before));
+    Owners after = Assignment.next(before, workers(1, 17), _ -> Optional.empty(), alike(before));
     assertThat(moved(before, after)).isEqualTo(8);
     assertThat(loads(after)).containsOnly(0, 8, 9);
   }
@@ -62,7 +66,7 @@ class AssignmentTest {
                         old.heapBytes()))
             .toList();
 
-    Owners after = Assignment.next(before, restarted, _ -> 1, alike(before));
+    Owners after = Assignment.next(before, restarted, _ -> Optional.empty(), alike(before));
 
     assertThat(after.owners()).isEqualTo(before.owners());
   }
@@ -71,7 +75,8 @@ class AssignmentTest {
   void noWorkerIsGivenMoreThanAnEvenShareHoweverFastItIs() {
     Owners before = Assignment.first(workers(0, 4), 0);
     Owners after =
-        Assignment.next(before, workers(1, 4), w -> w.incarnation() == 1 ? 0.1 : 1, alike(before));
+        Assignment.next(
+            before, workers(1, 4), w -> Optional.of(w.incarnation() == 1 ? 0.1 : 1), alike(before));
 
     assertThat(loads(after)).containsExactlyInAnyOrder(11, 11, 10);
   }
@@ -110,11 +115,23 @@ class AssignmentTest {
     double[] sizes = alike(before);
     Arrays.fill(sizes, 8, 16, 0.25);
 
-    Owners after =
-        Assignment.next(before, workers(1, 64), w -> w.incarnation() == 1 ? 0.8 : 1, sizes);
+    Owners after = Assignment.next(before, workers(1, 64), _ -> Optional.empty(), sizes);
 
     assertThat(loads(after)[0]).isEqualTo(8);
     assertThat(Arrays.stream(loads(after)).max()).hasValue(9);
+  }
+
+  @Test
+  void slowWorkersTakeNoLostPartitionAlthoughOthersMustTakeTwo() {
+    Owners before = Assignment.first(workers(0, 128), 0);
+    Owners after =
+        Assignment.next(
+            before,
+            workers(13, 128),
+            w -> Optional.of(w.incarnation() < 18 ? 2.5 : 1),
+            alike(before));
+    assertThat(Arrays.copyOf(loads(after), 5)).containsOnly(16);
+    assertThat(Arrays.stream(loads(after)).max()).hasValue(18);
   }
 
   private static double[] alike(Owners owners) {
