@@ -10,12 +10,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.step.Aborted;
@@ -23,6 +25,7 @@ import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.task.Scope;
 import tessera.graph.GraphInput;
+import tessera.graph.build.SourceBlockBuilder.Stretch;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Partitioning;
 import tessera.graph.layout.BlockSizes;
@@ -118,9 +121,12 @@ final class GroupBuilder {
     TARGET_BLOCKS
   }
 
-  /** Each builder takes one partition after another, on whichever thread runs it. */
+  /** Each builder takes one stretch after another, on whichever thread runs it. */
   private record SecondPass(
-      TargetBuckets buckets, @Nullable SourceBlockBuilder[] builders, AtomicInteger begun) {}
+      TargetBuckets buckets,
+      List<Stretch> stretches,
+      @Nullable SourceBlockBuilder[] builders,
+      AtomicInteger begun) {}
 
   /** Nothing is built yet. The rows are in the order of their partitions. */
   GroupBuilder(
@@ -268,8 +274,10 @@ final class GroupBuilder {
 
   private void buildSourceBlocks(TaskThreads threads) throws IOException {
     if (secondPass == null) {
-      var builders = new SourceBlockBuilder[Math.min(threads.count(), partitions.size())];
-      secondPass = new SecondPass(cutBuckets(threads), builders, new AtomicInteger());
+      List<Stretch> stretches =
+          IntStream.range(0, partitions.size()).boxed().flatMap(this::stretchesOf).toList();
+      var builders = new SourceBlockBuilder[Math.min(threads.count(), stretches.size())];
+      secondPass = new SecondPass(cutBuckets(threads), stretches, builders, new AtomicInteger());
     }
     SecondPass pass = secondPass;
     resume(
@@ -283,8 +291,8 @@ final class GroupBuilder {
             pass.builders[item] = builder;
           }
           builder.proceed(thread);
-          for (int next; (next = pass.begun.getAndIncrement()) < partitions.size(); ) {
-            builder.begin(partitions.get(next), rows.get(next));
+          for (int next; (next = pass.begun.getAndIncrement()) < pass.stretches.size(); ) {
+            builder.begin(pass.stretches.get(next));
             builder.proceed(thread);
           }
           builder.flush();
@@ -292,6 +300,18 @@ final class GroupBuilder {
         });
     pass.buckets.addTo(this);
     hasRuns = true;
+  }
+
+  /**
+   * A block each, so that the threads end together and share even a single partition. But edges that
+   * are followed must be appended in order.
+   */
+  private Stream<Stretch> stretchesOf(int item) {
+    PartitionDraft partition = partitions.get(item);
+    int blocks = partition.sources().blocks.size();
+    int step = partition.adjacency() == null ? 1 : blocks;
+    return IntStream.iterate(0, first -> first < blocks, first -> first + step)
+        .mapToObj(first -> new Stretch(partition, rows.get(item), first, first + step));
   }
 
   private PartitionDraft emptyDraft(int partition, Sources sources) {
@@ -303,7 +323,7 @@ final class GroupBuilder {
         range < 0 ? 0 : partitioning.leastIn(range),
         range < 0 ? 0 : partitioning.mostIn(range),
         sources,
-        new ArrayList<>(),
+        new ConcurrentSkipListMap<>(),
         input.use().follows()
             ? graph.createCsrEdges(partition, files().edges(), hasWeights)
             : null);
@@ -376,14 +396,14 @@ final class GroupBuilder {
    *
    * @param least no vertex is lower
    * @param most no vertex is higher
-   * @param blocks one for each of those of the sources
+   * @param blocks by their numbers, one for each of those of the sources
    */
   record PartitionDraft(
       int partition,
       long least,
       long most,
       Sources sources,
-      List<Block> blocks,
+      SortedMap<Integer, Block> blocks,
       @Nullable CsrEdges adjacency) {
     record Block(
         SourceBlock sources, LocalFile.@Nullable Block<double[]> outWeights, List<Rows> internal) {}

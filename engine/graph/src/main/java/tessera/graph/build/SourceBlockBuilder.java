@@ -24,7 +24,7 @@ import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.StoredRows;
 
 /**
- * The second pass over a partition's rows, on one thread. It gives each edge its source's slot, and
+ * The second pass over some of a partition's rows, on one thread. It gives each edge its source's slot, and
  * collects it with others of its kind. A collection is written when it is full or its block ends.
  */
 final class SourceBlockBuilder {
@@ -90,10 +90,13 @@ final class SourceBlockBuilder {
   private int[] rowCells = new int[0];
   private int[] isSink = new int[0];
 
-  /** Where it is in a partition, if in any. */
+  /** Where it is in a stretch, if in any. */
   private @Nullable Position position;
 
-  private record Position(RowCursor rows, Block block) {}
+  /** Some consecutive blocks of a partition's sources, which one thread builds. */
+  record Stretch(PartitionDraft partition, StoredRows rows, int firstBlock, int endBlock) {}
+
+  private record Position(Stretch stretch, RowCursor rows, Block block) {}
 
   SourceBlockBuilder(GroupBuilder group, TargetBuckets buckets, int hubDegree, int threads) {
     this.group = group;
@@ -117,34 +120,42 @@ final class SourceBlockBuilder {
     lists = new ListFinder(handles.length, edges);
   }
 
-  /** Turns to the next partition. {@link #proceed} adds its blocks to the draft. */
-  void begin(PartitionDraft partition, StoredRows rows) {
-    if (partition.sources().count > 0) {
-      // Only edges that values are sent along are kept apart by whether they lead to sinks.
-      IdIndex sources =
-          group.sendsAlong ? partition.sources().index() : new IdIndex(new long[0], 0);
-      position = new Position(rows.open(true, () -> {}), new Block(partition, sources));
-    }
+  /** Turns to the next stretch. {@link #proceed} adds its blocks to the draft. */
+  void begin(Stretch stretch) {
+    // Only edges that values are sent along are kept apart by whether they lead to sinks.
+    IdIndex sources =
+        group.sendsAlong ? stretch.partition.sources().index() : new IdIndex(new long[0], 0);
+    Block first = new Block(stretch.partition, stretch.firstBlock, sources);
+    position = new Position(stretch, stretch.rows.from(first.least).open(true, () -> {}), first);
   }
 
-  /** Goes on to the partition's end. If the epoch ends first, the next can call this again. */
+  /** Goes on to the stretch's end. If the epoch ends first, the next can call this again. */
   void proceed(TaskThread thread) throws IOException {
     for (Position at = position; at != null; at = position) {
       thread.checkAborted();
-      Block block = at.block;
-      if (at.rows.next()) {
-        RowBatch batch = at.rows.batch();
-        for (int row = block.add(batch, 0); row < batch.rows; row = block.add(batch, row)) {
-          block.finish();
-          block = new Block(block.partition, block.sourceIds);
-        }
-        position = new Position(at.rows, block);
-      } else {
-        block.finish();
-        Optional.ofNullable(block.partition.adjacency()).ifPresent(CsrEdges::flush);
-        position = null;
-      }
+      Optional<Block> next = at.rows.next() ? add(at.rows.batch(), at) : end(at.block);
+      position = next.isEmpty() ? null : new Position(at.stretch, at.rows, next.get());
     }
+  }
+
+  /** Returns the block that goes on after these rows, unless the stretch has ended. */
+  private Optional<Block> add(RowBatch batch, Position at) {
+    Block block = at.block;
+    int row = batch.firstRowFrom(block.least);
+    while ((row = block.add(batch, row)) < batch.rows) {
+      if (block.number + 1 == at.stretch.endBlock) {
+        return end(block);
+      }
+      block.finish();
+      block = new Block(block.partition, block.number + 1, block.sourceIds);
+    }
+    return Optional.of(block);
+  }
+
+  private static Optional<Block> end(Block last) {
+    last.finish();
+    Optional.ofNullable(last.partition.adjacency()).ifPresent(CsrEdges::flush);
+    return Optional.empty();
   }
 
   /** Writes the external edges that are still held. */
@@ -179,6 +190,8 @@ final class SourceBlockBuilder {
   /** The source block that is being built. */
   private final class Block {
     private final PartitionDraft partition;
+    private final int number;
+    private final long least;
     private final IdIndex sourceIds;
     private final int[] degrees;
     private final int mirrorDegree;
@@ -190,11 +203,13 @@ final class SourceBlockBuilder {
     private long externalEdges;
     private @Nullable MirrorKeys mirror;
 
-    /** Begins the partition's next block, and gives its sources their handles. */
-    Block(PartitionDraft partition, IdIndex sourceIds) {
+    /** Begins one of the partition's blocks, and gives its sources their handles. */
+    Block(PartitionDraft partition, int number, IdIndex sourceIds) {
       this.partition = partition;
+      this.number = number;
       this.sourceIds = sourceIds;
-      Sources.Block sources = partition.sources().blocks.get(partition.blocks().size());
+      Sources.Block sources = partition.sources().blocks.get(number);
+      least = sources.first();
       degrees = sources.degrees().read(new int[0]);
       mirrorDegree = group.sendsAlong && !weighted ? sizes.mirrorDegree() : Integer.MAX_VALUE;
       var largest = sources.largestWeights();
@@ -258,11 +273,13 @@ final class SourceBlockBuilder {
       writePopular();
       partition
           .blocks()
-          .add(
+          .put(
+              number,
               new PartitionDraft.Block(
                   built.with(lists.finish(group.files().edges()), externalEdges),
                   outWeights == null ? null : outWeights.write(group.temporary),
                   internalRows));
+      partition.sources().built();
     }
 
     private void addEdges(RowBatch batch, int first, int unshared, int end) {

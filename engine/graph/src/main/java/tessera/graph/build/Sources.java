@@ -27,6 +27,7 @@ final class Sources {
    * @param largestWeights each source's, and absent if the graph has none
    */
   record Block(
+      long first,
       IdBlock ids,
       LocalFile.Block<int[]> degrees,
       Map<Integer, Long> hugeDegrees,
@@ -39,6 +40,8 @@ final class Sources {
 
   int count;
   long edges;
+  private @Nullable IdIndex index;
+  private int builtBlocks;
 
   /**
    * Writes blocks of so many sources, and at last adds to a histogram that all partitions share.
@@ -58,13 +61,24 @@ final class Sources {
     }
   }
 
-  /** It takes up to 20 bytes for each source. */
-  IdIndex index() {
-    long[] ids = new long[count];
-    for (int block = 0, at = 0; at < count; at += blocks.get(block++).ids.count()) {
-      blocks.get(block).ids.unpack(ids, at);
+  /**
+   * For building blocks, on any threads. It takes up to 20 bytes for each source, until all blocks
+   * are {@linkplain #built built}.
+   */
+  synchronized IdIndex index() {
+    if (index == null) {
+      long[] ids = new long[count];
+      for (int block = 0, at = 0; at < count; at += blocks.get(block++).ids.count()) {
+        blocks.get(block).ids.unpack(ids, at);
+      }
+      index = new IdIndex(ids, count);
     }
-    return new IdIndex(ids, count);
+    return index;
+  }
+
+  /** One more of its blocks has its edges. */
+  synchronized void built() {
+    index = ++builtBlocks == blocks.size() ? null : index;
   }
 
   /** The sources and listed vertices that have not been written yet. */
@@ -123,6 +137,7 @@ final class Sources {
       int[] clamped = countDegrees(huge);
       blocks.add(
           new Block(
+              ids[0],
               IdBlock.write(ids, 0, held, file),
               file.append(clamped, 0, held),
               Map.copyOf(huge),

@@ -49,7 +49,8 @@ final class VertexNumbering {
     List<IdBlock> lists = new ArrayList<>(keys);
     lists.addAll(draft.sources().listed);
     draft.sources().blocks.forEach(block -> lists.add(block.ids()));
-    draft.blocks().forEach(block -> block.internal().forEach(rows -> lists.add(rows.targets())));
+    List<PartitionDraft.Block> drafted = List.copyOf(draft.blocks().values());
+    drafted.forEach(block -> block.internal().forEach(rows -> lists.add(rows.targets())));
     int count = listVertices(lists, draft, thread);
     IdIndex index = new IdIndex(vertexIds, count);
     if (degrees.length < count) {
@@ -59,9 +60,9 @@ final class VertexNumbering {
     hugeDegrees.clear();
     double[] outWeights = group.hasWeights ? new double[count] : null;
     List<EdgePartition.Block> blocks = new ArrayList<>();
-    for (int i = 0; i < draft.blocks().size(); i++) {
+    for (int i = 0; i < drafted.size(); i++) {
       thread.checkAborted();
-      PartitionDraft.Block block = draft.blocks().get(i);
+      PartitionDraft.Block block = drafted.get(i);
       int endVertex = placeSources(draft.sources().blocks.get(i), block, index, outWeights);
       if (group.sendsAlong) {
         List<EdgePartition.InternalRows> internal =

@@ -181,7 +181,7 @@ public final class RowBatch {
   }
 
   /** In a sorted batch, the first row whose source is not below the id. */
-  int firstRowFrom(long id) {
+  public int firstRowFrom(long id) {
     return id == 0 ? 0 : firstRowAbove(id - 1, 0);
   }
 }

@@ -35,6 +35,14 @@ public final class StoredRows {
     return blocks.stream().mapToLong(StoredBlock::edges).sum();
   }
 
+  /** Without the blocks whose sources are all lower than this one. */
+  public StoredRows from(long source) {
+    return new StoredRows(
+        partition,
+        blocks.stream().dropWhile(block -> Long.compareUnsigned(block.last(), source) < 0).toList(),
+        weighted);
+  }
+
   /** Reads the rows. Several threads may each open a cursor. */
   public RowCursor open(TaskThread thread) {
     return open(true, thread::checkAborted);
