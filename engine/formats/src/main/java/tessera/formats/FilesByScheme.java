@@ -121,7 +121,8 @@ final class FilesByScheme implements FileStore {
     String target = unmounted(location);
     Map<String, List<Block>> blocks = new LinkedHashMap<>();
     for (Map.Entry<String, List<Block>> file : storeOf(target).blocks(target).entrySet()) {
-      String child = StoreUri.child(location, file.getKey().replaceFirst("(?s).*/", ""));
+      String name = file.getKey().substring(file.getKey().lastIndexOf('/') + 1);
+      String child = StoreUri.child(location, name);
       blocks.put(file.getKey().equals(target) ? location : child, file.getValue());
     }
     return blocks;

@@ -12,10 +12,13 @@ import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tessera.api.FileInput;
@@ -23,6 +26,7 @@ import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
 import tessera.formats.Storage;
 import tessera.formats.optional.OptionalLibraries;
+import tessera.formats.remote.Parallel;
 
 class HdfsIT {
   private final byte[] bytes = Store.randomBytes(20_000_000);
@@ -73,6 +77,21 @@ class HdfsIT {
       }
       assertThat(Storage.links(FILES).split(directory + "/c*", 100)).hasSize(1);
     }
+  }
+
+  @Test
+  void blocksOfALargeDirectoryAreAllFoundHoweverItHasChangedSinceItWasListed() throws IOException {
+    String directory = Store.HDFS.freshDirectory();
+    List<String> files =
+        new ArrayList<>(IntStream.range(1000, 3500).mapToObj(n -> directory + "/" + n).toList());
+    Parallel.forEach(files, 16, file -> Store.write(file, new byte[0]));
+    assertThat(FILES.list(directory)).hasSameSizeAs(files);
+    FILES.delete(files.remove(999));
+    for (String name : List.of("0", "1999a", "2999a", "z")) {
+      files.add(directory + "/" + name);
+      Store.write(files.getLast(), new byte[0]);
+    }
+    assertThat(FILES.blocks(directory).keySet()).isEqualTo(Set.copyOf(files));
   }
 
   @Test

@@ -5,12 +5,15 @@ import java.net.URI;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Options;
@@ -33,9 +36,24 @@ import tessera.protocol.Fault;
  */
 public final class HdfsFiles implements FileStore {
   private static final int PARALLEL_MOVES = 32;
+  private static final int PARALLEL_RANGES = 8;
+
+  /** A NameNode's usual page, which has a third as many files if it says where three copies are. */
+  private static final int FILES_A_RANGE = 1000;
+
+  /** Before the first child, and after the last. */
+  private static final byte[] NO_NAME = HdfsFileStatus.EMPTY_NAME;
+
   private static final Duration OUT_OF_REACH = Duration.ofSeconds(20);
   private static final Duration BETWEEN_GIVING_UP = Duration.ofMinutes(15);
 
+  /**
+   * Names that cut a directory into ranges, whose blocks can be asked for side by side. The ranges
+   * cover all names, however the directory has changed since.
+   */
+  private record LongListing(String directory, List<byte[]> bounds) {}
+
+  private volatile LongListing lastLong = new LongListing("", List.of());
   private final Map<String, HdfsConnection> connections = new HashMap<>();
   private volatile PeerHosts peerHosts = PeerHosts.Workers.NONE;
   private volatile List<String> slowHosts = List.of();
@@ -58,7 +76,11 @@ public final class HdfsFiles implements FileStore {
 
   @Override
   public List<Entry> list(String directory) throws IOException {
-    return children(directory, false).stream()
+    List<HdfsFileStatus> children = children(directory, false, NO_NAME, NO_NAME);
+    if (children.size() > FILES_A_RANGE) {
+      lastLong = new LongListing(directory, boundsOf(children));
+    }
+    return children.stream()
         .filter(status -> !status.isEmptyLocalName())
         .map(status -> entry(StoreUri.child(directory, status.getLocalName()), status))
         .sorted(Comparator.comparing(Entry::location))
@@ -67,8 +89,32 @@ public final class HdfsFiles implements FileStore {
 
   @Override
   public Map<String, List<Block>> blocks(String location) throws IOException {
-    Map<String, List<Block>> blocks = new HashMap<>();
-    for (HdfsFileStatus status : children(location, true)) {
+    Map<String, List<Block>> blocks = new ConcurrentHashMap<>();
+    LongListing known = lastLong;
+    if (known.directory.equals(location)) {
+      Parallel.forEach(
+          IntStream.range(1, known.bounds.size()).boxed().toList(),
+          PARALLEL_RANGES,
+          end -> addBlocks(location, known.bounds.get(end - 1), known.bounds.get(end), blocks));
+    } else {
+      addBlocks(location, NO_NAME, NO_NAME, blocks);
+    }
+    return blocks;
+  }
+
+  private static List<byte[]> boundsOf(List<HdfsFileStatus> children) {
+    List<byte[]> bounds = new ArrayList<>(List.of(NO_NAME));
+    for (int end = FILES_A_RANGE; end < children.size(); end += FILES_A_RANGE) {
+      bounds.add(children.get(end - 1).getLocalNameInBytes());
+    }
+    bounds.add(NO_NAME);
+    return bounds;
+  }
+
+  private void addBlocks(
+      String location, byte[] after, byte[] last, Map<String, List<Block>> blocks)
+      throws IOException {
+    for (HdfsFileStatus status : children(location, true, after, last)) {
       if (status instanceof HdfsLocatedFileStatus file && file.getLocatedBlocks() != null) {
         blocks.put(
             file.isEmptyLocalName() ? location : StoreUri.child(location, file.getLocalName()),
@@ -79,7 +125,6 @@ public final class HdfsFiles implements FileStore {
                     .toList());
       }
     }
-    return blocks;
   }
 
   /** A NameNode has many names, so both are asked for the number of the directory. */
@@ -96,7 +141,8 @@ public final class HdfsFiles implements FileStore {
   /** The version has the file's number, which no name of it or of its NameNode changes. */
   @Override
   public Identity identityOf(Entry file) {
-    long modifiedMillis = Long.parseLong(file.version().replaceFirst(".*-", ""));
+    long modifiedMillis =
+        Long.parseLong(file.version().substring(file.version().lastIndexOf('-') + 1));
     return new Identity("hdfs:" + file.version() + "/" + file.name(), "hdfs", modifiedMillis);
   }
 
@@ -161,11 +207,15 @@ public final class HdfsFiles implements FileStore {
     }
   }
 
-  /** A file is listed as its own child, with an empty name. */
-  private List<HdfsFileStatus> children(String location, boolean withBlocks) throws IOException {
+  /**
+   * The children after one name, up to another at least. A file is listed as its own child, with an
+   * empty name.
+   */
+  private List<HdfsFileStatus> children(
+      String location, boolean withBlocks, byte[] first, byte[] last) throws IOException {
     List<HdfsFileStatus> children = new ArrayList<>();
-    for (DirectoryListing page = null; page == null || page.hasMore(); ) {
-      byte[] after = page == null ? HdfsFileStatus.EMPTY_NAME : page.getLastName();
+    for (DirectoryListing page = null; page == null || goesOn(page, last); ) {
+      byte[] after = page == null ? first : page.getLastName();
       page = at(location, (hdfs, path) -> hdfs.client.listPaths(path, after, withBlocks));
       if (page == null) {
         return List.of();
@@ -173,6 +223,13 @@ public final class HdfsFiles implements FileStore {
       children.addAll(List.of(page.getPartialListing()));
     }
     return children;
+  }
+
+  /** It relies on no order of names. If the last one has gone, the listing goes on to its end. */
+  private static boolean goesOn(DirectoryListing page, byte[] last) {
+    return page.hasMore()
+        && Stream.of(page.getPartialListing())
+            .noneMatch(child -> Arrays.equals(child.getLocalNameInBytes(), last));
   }
 
   /** Runs an operation, interruptibly, and fails as a file system would. */

@@ -35,13 +35,15 @@ final class ParquetStubs {
   private final Map<String, FileStore.Entry> parts = new HashMap<>();
 
   void add(FileStore.Entry file) {
-    if (!PART.matcher(file.name()).matches()) {
-      return;
-    } else if (file.bytes() < LEAST_BYTES) {
+    if (file.bytes() >= LEAST_BYTES) {
+      parts.computeIfAbsent(directoryOf(file), _ -> isPart(file) ? file : null);
+    } else if (isPart(file)) {
       stubs.add(file);
-    } else {
-      parts.putIfAbsent(directoryOf(file), file);
     }
+  }
+
+  private static boolean isPart(FileStore.Entry file) {
+    return PART.matcher(file.name()).matches();
   }
 
   /** A directory of nothing but stubs is judged by another of the input. */

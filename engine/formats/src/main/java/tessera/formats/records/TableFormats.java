@@ -58,11 +58,24 @@ final class TableFormats {
 
   /** The directory that holds a location; none for the root of a store or a bucket. */
   static Optional<String> parentOf(String location) {
-    String parent = location.replaceFirst("[^/]+/*$", "");
-    if (parent.isEmpty() || parent.equals(location) || parent.endsWith("://")) {
+    // Not by patterns, which for a few calls on each of thousands of files take a fresh JVM a
+    // second.
+    String parent =
+        location.substring(0, location.lastIndexOf('/', endBeforeSlashes(location) - 1) + 1);
+    if (parent.isEmpty() || parent.endsWith("://")) {
       return Optional.empty();
     }
-    return Optional.of(parent.replaceFirst("(?<=[^:/])/+$", ""));
+    int end = endBeforeSlashes(parent);
+    return Optional.of(
+        end == 0 || parent.charAt(end - 1) == ':' ? parent : parent.substring(0, end));
+  }
+
+  private static int endBeforeSlashes(String location) {
+    int end = location.length();
+    while (end > 0 && location.charAt(end - 1) == '/') {
+      end--;
+    }
+    return end;
   }
 
   /**

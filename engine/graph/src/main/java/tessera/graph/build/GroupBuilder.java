@@ -303,8 +303,8 @@ final class GroupBuilder {
   }
 
   /**
-   * A block each, so that the threads end together and share even a single partition. But edges that
-   * are followed must be appended in order.
+   * A block each, so that the threads end together and share even a single partition. But edges
+   * that are followed must be appended in order.
    */
   private Stream<Stretch> stretchesOf(int item) {
     PartitionDraft partition = partitions.get(item);

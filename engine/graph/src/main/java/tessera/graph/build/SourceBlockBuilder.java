@@ -24,8 +24,9 @@ import tessera.graph.rows.RowCursor;
 import tessera.graph.rows.StoredRows;
 
 /**
- * The second pass over some of a partition's rows, on one thread. It gives each edge its source's slot, and
- * collects it with others of its kind. A collection is written when it is full or its block ends.
+ * The second pass over some of a partition's rows, on one thread. It gives each edge its source's
+ * slot, and collects it with others of its kind. A collection is written when it is full or its
+ * block ends.
  */
 final class SourceBlockBuilder {
   /** Edges are taken so many at a time, because the JIT compiles a long loop twice. */
