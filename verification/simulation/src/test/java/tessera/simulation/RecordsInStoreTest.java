@@ -12,14 +12,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
 import tessera.core.records.Inheritance;
+import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -79,20 +80,69 @@ class RecordsInStoreTest extends CountingCluster {
     await(() -> world.shared().filesUnder(STORE + "/job-1.job").isEmpty());
   }
 
-  /** The new cluster should wait for an operator, or the read for the store. */
-  @Test
-  @Tag("known-bug")
-  void readAheadOfAFullStoreIsNotUndoneByTheLossOfEveryDisk() {
+  @ParameterizedTest
+  @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+  void readAheadOfAFullStoreIsNotUndoneByTheLossOfEveryDisk(boolean full, boolean newLeader) {
     serve();
-    Runnable makeRoom = world.shared().health().fill();
+    var health = world.shared().health();
+    Runnable mend = full ? health.fill() : health.takeDown();
+    client.ask(adding(1), replies::add);
+    world.eventQueue().runFor(10 * SECOND);
+    if (newLeader) {
+      cluster.ensemble().depose(0);
+    }
+    client.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    assertThat(call("job", new TableRequest.Get(2))).isEqualTo(new TableReply.Value(0));
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+    cluster.machines().forEach(Machine::kill);
+    mend.run();
+
+    assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", Cluster.CHECKPOINTS})
+  void onlyAReadOfAKeyWhoseUpdateWaitsForTheRecordsWaitsToo(String checkpoints) {
+    List<String> options = List.of("--input", "input");
+    var spec =
+        new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 3, 1, checkpoints, 3, 0);
+    submit(spec.withStore(STORE));
+    ask(adding(0));
+    leader().refuseSharedWrites();
+    world.eventQueue().runFor(5 * SECOND);
+    assertThat(get("job")).isEqualTo(1);
+    client.ask(adding(1), _ -> {});
+    world.eventQueue().runFor(SECOND);
+
+    client.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    assertThat(call("job", new TableRequest.Get(2))).isEqualTo(new TableReply.Value(0));
+    world.eventQueue().runFor(30 * SECOND);
+    assertThat(replies).isEmpty();
+
+    leader().allowSharedWrites();
+    await(() -> !replies.isEmpty());
+    assertThat(get("job")).isEqualTo(2);
+  }
+
+  @Test
+  void heirGoesBackBehindAReadOnlyOnAnOperatorsWord() {
+    serve();
+    cluster.workers().forEach(Machine::refuseSharedWrites);
     client.ask(adding(1), replies::add);
     world.eventQueue().runFor(10 * SECOND);
     assertThat(get("job")).isEqualTo(101);
-    assertThat(replies).isEmpty();
-    cluster.machines().forEach(Machine::kill);
-    makeRoom.run();
+    cluster.machines().forEach(CountingCluster::takeAway);
 
-    assertThat(valueInHeir(1)).as("the bug shows").isEqualTo(new TableReply.Value(100));
+    Cluster heir = startHeir("heir");
+    SimulatedClient later = new SimulatedClient(heir, "operator-client", 10 * SECOND);
+    later.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    world.eventQueue().runFor(120 * SECOND);
+    assertThat(replies).noneMatch(Reply.Served.class::isInstance);
+
+    later.ask(new Request.Resume("job", Optional.empty(), /* fromStore= */ true), _ -> {});
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(valueIn(heir, 1)).isEqualTo(new TableReply.Value(100));
   }
 
   @Test

@@ -26,17 +26,20 @@ final class ImportedJobs {
   }
 
   private static void turnToStore(Term term, Scheduler scheduler, Imported imported) {
-    Map<Long, Optional<Manifest>> copies = new HashMap<>();
+    Map<Long, StoreCopy.Recorded> copies = new HashMap<>();
     term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class)
         .values()
-        .forEach(each -> copies.put(each.dataset(), each.copy()));
+        .forEach(each -> copies.put(each.dataset(), each));
     for (JobMetadata job : JobMetadata.inherited(term, scheduler)) {
-      if (job.checkpoint.get().isEmpty() || !copies.containsKey(job.id)) {
+      StoreCopy.Recorded recorded = copies.get(job.id);
+      if (job.checkpoint.get().isEmpty() || recorded == null) {
         continue;
       }
-      Optional<Manifest> copy = copies.getOrDefault(job.id, Optional.empty());
-      // A job that has failed is left for its operator, to whom it has said what to do.
-      if (copy.isPresent() && imported.ofOtherCluster() && job.ending.get().isEmpty()) {
+      Optional<Manifest> copy = recorded.copy();
+      // Only an operator gives up what a read has seen. A job that has failed has said what to do.
+      boolean needsOperator =
+          (job.job().serves() && !recorded.complete()) || job.ending.get().isPresent();
+      if (copy.isPresent() && imported.ofOtherCluster() && !needsOperator) {
         term.convert(job.checkpoint.changeTo(copy.get()));
       } else if (copy.isEmpty()
           && job.savesInput()

@@ -197,13 +197,15 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
         job -> {
           Term term = job.metadata().term;
           boolean hasCopy = StoreLayout.checkpointOf(job.metadata().spec()).isPresent();
-          Need need = Permissions.onlyReads(call) ? Need.STORED_UNLESS_AWAY : Need.STORED;
+          boolean onlyReads = call.isQuery() || Permissions.onlyReads(call);
           job.call(
               call,
               reply -> {
                 // The last replies of a job that ends do not wait for its copy.
+                boolean isLast = job.metadata().hasResult();
                 if ((reply instanceof Reply.Served || reply instanceof Reply.Oversized)
-                    && (!hasCopy || job.metadata().hasResult())) {
+                    && (!hasCopy || isLast)) {
+                  Need need = onlyReads && !isLast ? Need.STORED_UNLESS_AWAY : Need.STORED;
                   term.await(need, () -> client.accept(reply));
                 } else {
                   client.accept(reply);

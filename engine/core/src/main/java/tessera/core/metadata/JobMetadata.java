@@ -175,6 +175,12 @@ public final class JobMetadata {
   public record FailedAttempts(
       int build, List<byte[]> attempts, long round, long load, long parts) {}
 
+  /**
+   * When that checkpoint was recorded, a cluster that started from the store would have had the
+   * same values but for these keys of served tables.
+   */
+  public record UnstoredKeys(long checkpoint, List<Long> hashes) {}
+
   /** How the job stopped. */
   public record Ending(JobState state, Optional<Failure> failure) {}
 
@@ -190,6 +196,7 @@ public final class JobMetadata {
   public final MetadataEntry<MostRoom> mostRoom;
   public final MetadataEntry<Inputs> inputs;
   public final MetadataEntry<Manifest> checkpoint;
+  public final MetadataEntry<UnstoredKeys> unstoredKeys;
   public final MetadataEntry<Publication> publication;
   public final MetadataEntry<Ending> ending;
   public final MetadataEntry<Pins> pins;
@@ -225,6 +232,7 @@ public final class JobMetadata {
     owners = new MetadataEntry<>(term, "owners-" + id, Owners.class);
     inputs = new MetadataEntry<>(term, "inputs-" + id, Inputs.class);
     checkpoint = new MetadataEntry<>(term, "checkpoint-" + id, Manifest.class);
+    unstoredKeys = new MetadataEntry<>(term, "unstored-keys-" + id, UnstoredKeys.class);
     publication = new MetadataEntry<>(term, "publication-" + id, Publication.class);
     ending = new MetadataEntry<>(term, ENDING + id, Ending.class);
     pins = new MetadataEntry<>(term, "pins-" + id, Pins.class);
@@ -413,6 +421,7 @@ public final class JobMetadata {
             pins,
             keptPartitions,
             checkpoint,
+            unstoredKeys,
             publication,
             fromBackup,
             failedAttempts)

@@ -279,6 +279,13 @@ public final class StoreCopy {
     return records.stream().skip(records.size() - unwritten - 1L).noneMatch(Recorded::complete);
   }
 
+  /** Whether a cluster that started from the store would know of that {@link #reveal} too. */
+  public boolean isRevealedInStore(long id) {
+    return revealed >= id
+        && store.gate.hasInherited()
+        && records.stream().allMatch(each -> each.copy.isPresent() && !each.complete);
+  }
+
   private boolean isComplete(Optional<Manifest> copy) {
     long latest = dataset.latest().map(Manifest::id).orElse(0L);
     return copy.filter(each -> each.id() >= Math.min(revealed, latest)).isPresent();

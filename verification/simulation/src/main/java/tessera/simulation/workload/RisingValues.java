@@ -208,11 +208,15 @@ public final class RisingValues {
 
   private void readCounter(int key, LongConsumer found, Runnable then) {
     long least = invariant.least("counter " + key);
+    long seen = invariant.mostSeen("counter " + key);
     call(
         new TableRequest.Get(key),
         reply -> {
           long value = reply instanceof TableReply.Value(long number) ? number : 0;
           check("counter " + key, least, value);
+          if (reading || !replaced) {
+            invariant.seen(cluster.id(), "counter " + key, seen, value);
+          }
           found.accept(value);
         },
         then);
@@ -239,6 +243,7 @@ public final class RisingValues {
     for (int attempt = 0; attempt == 0 || (attempt < 30 && !missing.isEmpty()); attempt++) {
       if (attempt > 2 && metOutage) {
         // A read may have shown an update that the store lacked. Only an operator gives that up.
+        invariant.giveUpWhatWasSeen();
         client.ask(new Request.Resume(JOB, Optional.empty(), /* fromStore= */ true), _ -> {});
       }
       missing.clear();

@@ -2,9 +2,11 @@ package tessera.core.coordinator.checkpoint;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.rpc.Permissions;
 import tessera.protocol.Reply;
@@ -63,6 +65,10 @@ public final class CallQueue {
   private boolean changedBeforeCut;
   private boolean changedSinceCut;
 
+  // The same, by the program's own kernels.
+  private boolean ranKernelBeforeCut;
+  private boolean ranKernelSinceCut;
+
   private @Nullable Consumer<List<Request.Call>> nextRound;
 
   private final BooleanSupplier takesUpdates;
@@ -99,6 +105,7 @@ public final class CallQueue {
   public void handled(List<Reply> replies) {
     // A round without calls has run the program's own kernel.
     changedSinceCut |= replies.isEmpty();
+    ranKernelSinceCut |= replies.isEmpty();
     for (Reply reply : replies) {
       changedSinceCut |= !open.get(handled).isQuery;
       open.get(handled++).reply = reply;
@@ -132,12 +139,21 @@ public final class CallQueue {
   public void cut() {
     changedBeforeCut |= changedSinceCut;
     changedSinceCut = false;
+    ranKernelBeforeCut |= ranKernelSinceCut;
+    ranKernelSinceCut = false;
     covered = handled;
+  }
+
+  /** The calls by which that checkpoint may differ from the last, unless a kernel has run too. */
+  Optional<List<Request.Call>> coveredUpdates() {
+    Stream<Call> updates = open.subList(0, covered).stream().filter(call -> !call.isQuery);
+    return Optional.of(updates.map(call -> call.request).toList()).filter(_ -> !ranKernelBeforeCut);
   }
 
   /** That checkpoint is being recorded. Returns what to run once it has been. */
   public Runnable takeReplies() {
     changedBeforeCut = false;
+    ranKernelBeforeCut = false;
     List<Call> answered = List.copyOf(open.subList(0, covered));
     open.subList(0, covered).clear();
     answered.forEach(call -> openBytes -= call.bytes);
@@ -153,6 +169,8 @@ public final class CallQueue {
   public void rewind() {
     changedBeforeCut = false;
     changedSinceCut = false;
+    ranKernelBeforeCut = false;
+    ranKernelSinceCut = false;
     taken = 0;
     handled = 0;
     covered = 0;

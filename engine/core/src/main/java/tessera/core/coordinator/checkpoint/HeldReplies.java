@@ -5,9 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Term;
 import tessera.core.rpc.Permissions;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
@@ -27,7 +28,8 @@ import tessera.protocol.Request;
  * </pre>
  *
  * <p>A read may show an update that is still held. So before one is sent ahead of the store, it is
- * recorded that the job must not go back to the store's copy by itself.
+ * recorded that the job must not go back to the store's copy by itself. While the cluster's store
+ * lacks that record, only those reads are sent that show none of the {@link UnstoredChanges}.
  */
 public final class HeldReplies {
   /** Once a reply is this old, new updates are turned away unhandled, so that few are in doubt. */
@@ -36,13 +38,21 @@ public final class HeldReplies {
   /** Reads have the job to themselves for this long, once updates have been undone for them. */
   private static final int READS_ONLY_TICKS = 10 * Ticks.PER_SECOND;
 
+  /** A read that has to wait out an outage is then repeated by its client, and takes no room. */
+  private static final int READ_TICKS = 5 * Ticks.PER_SECOND;
+
   private static final long MAX_BYTES = 64 << 20;
 
   private record Held(
-      long checkpoint, boolean onlyReads, long sinceTick, Reply reply, Consumer<Reply> client) {}
+      long checkpoint,
+      Optional<Request.Call> read,
+      long sinceTick,
+      Reply reply,
+      Consumer<Reply> client) {}
 
   private final Dataset dataset;
-  private final BooleanSupplier takesCalls;
+  private final JobMetadata metadata;
+  private final UnstoredChanges unstored;
   private List<Held> held = new ArrayList<>();
   private long bytes;
   private long now;
@@ -53,10 +63,20 @@ public final class HeldReplies {
 
   private long turnsAwayUntilTick;
 
-  /** {@code takesCalls} says whether the job serves clients, and keeps its files on workers. */
-  public HeldReplies(Dataset dataset, BooleanSupplier takesCalls) {
-    this.takesCalls = takesCalls;
+  public HeldReplies(JobMetadata metadata, Dataset dataset) {
+    this.metadata = metadata;
     this.dataset = dataset;
+    unstored = new UnstoredChanges(metadata, dataset, this::sendThoseDue);
+  }
+
+  private boolean servesFromWorkers() {
+    return metadata.job().serves() && metadata.spec().savesOnWorkers();
+  }
+
+  /** These changes record the queue's checkpoint. Returns what to run once they are written. */
+  public Runnable recording(Manifest checkpoint, CallQueue queue, Term.Changes changes) {
+    unstored.recording(checkpoint.id(), queue.coveredUpdates(), changes);
+    return queue.takeReplies();
   }
 
   /** Queues a call, unless its reply would only pile up here. */
@@ -65,15 +85,15 @@ public final class HeldReplies {
     if (bytes > MAX_BYTES || (!onlyReads && isDelayed())) {
       client.accept(new Reply.Busy());
     } else {
-      queue.add(call, reply -> hold(onlyReads, reply, client));
+      queue.add(call, reply -> hold(Optional.of(call).filter(_ -> onlyReads), reply, client));
     }
   }
 
-  private void hold(boolean onlyReads, Reply reply, Consumer<Reply> client) {
+  private void hold(Optional<Request.Call> read, Reply reply, Consumer<Reply> client) {
     Optional<Manifest> checkpoint = dataset.recorded();
     if (checkpoint.isPresent()
         && (reply instanceof Reply.Served || reply instanceof Reply.Oversized)) {
-      held.add(new Held(checkpoint.get().id(), onlyReads, now, reply, client));
+      held.add(new Held(checkpoint.get().id(), read, now, reply, client));
       bytes += CallQueue.bytesOf(reply);
     } else {
       client.accept(reply);
@@ -82,7 +102,7 @@ public final class HeldReplies {
 
   public void tick() {
     now++;
-    hasEnoughDisks = !takesCalls.getAsBoolean() || dataset.safety().hasEnoughDisks();
+    hasEnoughDisks = !servesFromWorkers() || dataset.safety().hasEnoughDisks();
     sendThoseDue();
   }
 
@@ -94,7 +114,7 @@ public final class HeldReplies {
   /** Whether a checkpoint would have to wait for a disk, or to write lost copies again. */
   public boolean wouldWaitForDisks() {
     return !takesUpdates()
-        || (takesCalls.getAsBoolean()
+        || (servesFromWorkers()
             && !dataset.recorded().stream()
                 .flatMap(manifest -> manifest.files().stream())
                 .allMatch(dataset.safeFiles()));
@@ -123,13 +143,15 @@ public final class HeldReplies {
             return Optional.of(new Reply.Busy());
           }
           boolean due =
-              (each.onlyReads && mayShow(each.checkpoint))
+              (each.read.isPresent() && mayShow(each.checkpoint))
                   || secure.computeIfAbsent(each.checkpoint, dataset::secure);
-          if (due) {
+          if (due && !couldBeUndone(each)) {
             return Optional.of(each.reply);
+          } else if (due && now - each.sinceTick > READ_TICKS) {
+            return Optional.of(new Reply.Busy());
           }
           // The workers may be gone, and the job must stay free to go back to the store.
-          return each.onlyReads && !dataset.hasWriters()
+          return each.read.isPresent() && !dataset.hasWriters()
               ? Optional.of(new Reply.Busy())
               : Optional.empty();
         });
@@ -145,6 +167,12 @@ public final class HeldReplies {
                     && dataset.outlivesExits()
                     && copy.reveal(checkpoint))
         .orElse(true);
+  }
+
+  /** Whether a cluster that started from the store would go back behind what a read has seen. */
+  private boolean couldBeUndone(Held held) {
+    return held.read.filter(read -> unstored.mayShowIn(read, held.checkpoint)).isPresent()
+        && dataset.storeCopy().filter(copy -> copy.isRevealedInStore(held.checkpoint)).isEmpty();
   }
 
   /** The job is done, so its output has all that was handled. */
@@ -180,7 +208,9 @@ public final class HeldReplies {
     } else if (!isDelayed()) {
       return Optional.empty();
     }
-    return Optional.of("updates are delayed: " + dataset.describeWait());
+    String ofRecords = dataset.storeCopy().isEmpty() ? metadata.term.gate().problem() : "";
+    return Optional.of(
+        "updates are delayed: " + (ofRecords.isEmpty() ? dataset.describeWait() : ofRecords));
   }
 
   private boolean isDelayed() {

@@ -117,8 +117,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     this.metadata = metadata;
     this.completion = completion;
     dataset = completion.dataset;
-    replies =
-        new HeldReplies(dataset, () -> metadata.job().serves() && metadata.spec().savesOnWorkers());
+    replies = new HeldReplies(metadata, dataset);
     calls = new CallQueue(replies::takesUpdates);
     dataset.adopt(this, metadata.checkpoint.get());
     StoreLayout.checkpointOf(metadata.spec())
@@ -412,9 +411,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private void record(Manifest manifest) {
     readsWaitedTicks = 0;
     readPatienceTicks = manifest.bytes() > 0 ? READ_PATIENCE_TICKS : readPatienceTicks;
-    Runnable answerClients = calls.takeReplies();
     boolean savesInput = manifest.hasInput() && !metadata.hasSavedInput();
     Term.Changes changes = changeTo(manifest);
+    Runnable answerClients = replies.recording(manifest, calls, changes);
     if (savesInput) {
       metadata.listing.strip(changes);
     }
