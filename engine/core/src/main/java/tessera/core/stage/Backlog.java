@@ -51,8 +51,11 @@ final class Backlog {
   /** An idle worker keeps asking these whether they need help. */
   private static final int[] WATCHED = {-2, -1, 1, 2};
 
-  /** A task is overdue when it has run this many times as long as its helper would take. */
-  private static final double OVERDUE_FACTOR = 2;
+  /**
+   * A task is overdue when it has run this many times as long as its helper would take, or when it
+   * has that long to go at its own worker's pace (LATE: Zaharia et al., OSDI 2008).
+   */
+  private static final double OVERDUE_FACTOR = 1.5;
 
   /** A shorter delay shows mostly how soon a JVM was warm. */
   private static final long MIN_OVERDUE_NANOS = 1_000_000_000;
@@ -294,9 +297,10 @@ final class Backlog {
   private boolean isOverdue(Run run, Request.BackUp request) {
     double pace = request.paces().get(run.entry.part);
     boolean cold = paces.get(run.entry.part).cost == 0 && !run.entry.begun;
+    long elapsed = clock.getAsLong() - run.startNanos;
+    double left = paces().get(run.entry.part) * run.entry.cost - elapsed;
     return (cold && request.warm())
-        || clock.getAsLong() - run.startNanos
-            > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
+        || Math.max(elapsed, left) > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
   }
 
   private boolean isCancelled(Entry entry) {

@@ -12,4 +12,13 @@ import tessera.core.input.LocalFile;
  * @param bytes are never to be freed by a reader
  */
 public record Block(
-    int task, int section, long first, long last, long tag, LocalFile.Block<byte[]> bytes) {}
+    int task, int section, long first, long last, long tag, LocalFile.Block<byte[]> bytes) {
+  /** A key in one of the cells of a {@linkplain Stage#forwarding forwarding} stage. */
+  public static long keyIn(int cell, int number) {
+    return (long) cell << Integer.SIZE | Integer.toUnsignedLong(number);
+  }
+
+  static int cellOf(long key) {
+    return (int) (key >>> Integer.SIZE);
+  }
+}

@@ -30,11 +30,28 @@ sealed interface Command {
   /** Do the {@link StoreCommand} that you alone are told, if any, on the files with this prefix. */
   record OfStore(String prefix) implements Command {}
 
-  /** One of the stages that run in a step. */
-  record Part(long stage, String kind, byte[] command, byte[] shared, List<Source> inputs) {}
+  /**
+   * One of the stages that run in a step.
+   *
+   * @param cells each worker's, if the stage is forwarding
+   */
+  record Part(
+      long stage,
+      String kind,
+      byte[] command,
+      byte[] shared,
+      List<Source> inputs,
+      List<Inbox.Cells> cells) {}
 
-  /** Where a stage's results are: a worker for each task, or {@link Stages#NOBODY}. */
-  record Source(long stage, int[] holders) {}
+  /**
+   * Where a stage's results are: a worker for each task, or {@link Stages#NOBODY}.
+   *
+   * @param digests those of the results, if any worker has an {@link Inbox} for the stage
+   */
+  record Source(long stage, int[] holders, long[] digests) {}
+
+  /** A worker's {@link Inbox}. */
+  record Claim(long stage, int worker, Inbox.Cells cells) {}
 
   /** A value that so many workers keep. */
   record Decision(long key, byte[] value, int keepers) {}
@@ -50,11 +67,16 @@ sealed interface Command {
       List<Holding> holdings,
       List<Decision> decisions,
       List<Summary> summaries,
-      List<Begun> begun) {
+      List<Begun> begun,
+      List<Claim> claims) {
     static final Report EMPTY = of(List.of());
 
     static Report of(List<Holding> holdings) {
-      return new Report(holdings, List.of(), List.of(), List.of());
+      return of(holdings, List.of());
+    }
+
+    static Report of(List<Holding> holdings, List<Summary> summaries) {
+      return new Report(holdings, List.of(), summaries, List.of(), List.of());
     }
 
     Report with(Report other) {
@@ -69,7 +91,8 @@ sealed interface Command {
           both(holdings, other.holdings),
           List.copyOf(distinct.values()),
           both(summaries, other.summaries),
-          both(begun, other.begun));
+          both(begun, other.begun),
+          both(claims, other.claims));
     }
 
     private static <T> List<T> both(List<T> one, List<T> other) {

@@ -22,6 +22,8 @@ final class Holdings {
   /** By stage and task, a worker that was running it when the epoch began. */
   private final Map<Long, Map<Integer, Integer>> begun = new HashMap<>();
 
+  final CellOwners cellOwners = new CellOwners();
+
   void addBegun(Command.Begun task) {
     begun
         .computeIfAbsent(task.stage(), _ -> new HashMap<>())
@@ -83,6 +85,15 @@ final class Holdings {
     return IntStream.range(0, stage.tasks())
         .map(task -> of(stage, task).map(Holding::worker).orElse(Stages.NOBODY))
         .toArray();
+  }
+
+  /** What the readers of a stage's results are told. */
+  Command.Source source(Stage stage) {
+    long[] digests =
+        IntStream.range(0, cellOwners.exist(stage) ? stage.tasks() : 0)
+            .mapToLong(task -> of(stage, task).map(Holding::digest).orElse(0L))
+            .toArray();
+    return new Command.Source(stage.identity(), holders(stage), digests);
   }
 
   /** For how long one thread has computed the results that are held of these stages. */

@@ -22,6 +22,9 @@ import tessera.protocol.Placement;
  * stages whose inputs are there. The work here grows with the tasks and the inputs that they list.
  */
 final class Lineage {
+  /** Tasks may prefer a worker until it has so much more than its share. Thieves do the rest. */
+  private static final double MAX_EXCESS = 0.3;
+
   /** What to tell the workers, and the user. */
   record Wave(List<Command.Part> parts, Map<Integer, byte[]> shares, String activity) {}
 
@@ -149,13 +152,11 @@ final class Lineage {
         offers.add(worker == null ? dealt.next() : new Stage.Offer(worker, new int[0], false));
       }
       List<Command.Source> inputs =
-          stage.inputs.stream()
-              .map(
-                  input ->
-                      new Command.Source(input.stage().identity(), holdings.holders(input.stage())))
-              .toList();
+          stage.inputs.stream().map(input -> holdings.source(input.stage())).toList();
+      List<Inbox.Cells> cells = holdings.cellOwners.assign(stage, placement);
       parts.add(
-          new Command.Part(stage.identity(), stage.kind, stage.command, stage.shared, inputs));
+          new Command.Part(
+              stage.identity(), stage.kind, stage.command, stage.shared, inputs, cells));
     }
     boolean copies = entries.stream().allMatch(each -> each.original() != Stages.NOBODY);
     String activity = copies ? "copying" : parts.getFirst().kind();
@@ -169,7 +170,7 @@ final class Lineage {
     } else if (stage.dealer.isPresent()) {
       return stage.dealer.get().deal(tasks, placement);
     }
-    int[] even = inIntervals(stage, tasks);
+    int[] even = inIntervals(stage, tasks, ownersOfCells(stage, tasks));
     return IntStream.range(0, tasks.length)
         .map(i -> holderOfListedInput(stage, tasks[i]).orElse(even[i]))
         .mapToObj(worker -> new Stage.Offer(worker, new int[0], true))
@@ -211,8 +212,21 @@ final class Lineage {
     return Optional.empty();
   }
 
-  /** Consecutive tasks for each worker, of a cost in proportion to its threads. */
-  private int[] inIntervals(Stage stage, int[] tasks) {
+  private int[] ownersOfCells(Stage stage, int[] tasks) {
+    return stage
+        .cellOfTask
+        .map(
+            cell ->
+                holdings.cellOwners.ownersOf(
+                    stage.inputs.getFirst().stage(), Arrays.stream(tasks).map(cell)))
+        .orElseGet(() -> Arrays.stream(tasks).map(_ -> Stages.NOBODY).toArray());
+  }
+
+  /**
+   * Gives each worker a cost in proportion to its threads: first the tasks that prefer it, and then
+   * consecutive ones of the rest.
+   */
+  private int[] inIntervals(Stage stage, int[] tasks, int[] preferred) {
     List<Placement.Machine> machines = placement.machines();
     double[] costs =
         Arrays.stream(tasks)
@@ -220,13 +234,28 @@ final class Lineage {
             .toArray();
     double perThread =
         Arrays.stream(costs).sum() / machines.stream().mapToInt(Placement.Machine::threads).sum();
-    int[] workers = new int[tasks.length];
-    double room = perThread * machines.getFirst().threads();
-    for (int i = 0, worker = 0; i < tasks.length; room -= costs[i++]) {
-      while (worker + 1 < machines.size() && room < costs[i] / 2) {
-        room += perThread * machines.get(++worker).threads();
+    double[] rooms = machines.stream().mapToDouble(each -> perThread * each.threads()).toArray();
+    int[] workers = preferred.clone();
+    for (int i = 0; i < tasks.length; i++) {
+      int worker = workers[i];
+      if (worker != Stages.NOBODY
+          && rooms[worker] > -MAX_EXCESS * perThread * machines.get(worker).threads()) {
+        rooms[worker] -= costs[i];
+      } else {
+        workers[i] = Stages.NOBODY;
       }
-      workers[i] = worker;
+    }
+    double spare = Arrays.stream(rooms).map(room -> Math.max(0, room)).sum();
+    double scale = Arrays.stream(rooms).sum() / Math.max(1, spare);
+    double room = scale * Math.max(0, rooms[0]);
+    for (int i = 0, worker = 0; i < tasks.length; i++) {
+      if (workers[i] == Stages.NOBODY) {
+        while (worker + 1 < machines.size() && room < costs[i] / 2) {
+          room += scale * Math.max(0, rooms[++worker]);
+        }
+        workers[i] = worker;
+        room -= costs[i];
+      }
     }
     return workers;
   }

@@ -24,8 +24,14 @@ sealed interface Request {
   /** The arguments of {@link Result#blocks(int, long, long)}, from one of the step's stages. */
   record Keys(int part, int section, long first, long last) implements Selection {}
 
+  /** See {@link Stage#forwarding}. */
+  record OfCells(Inbox.Cells cells) implements Selection {}
+
   /** For {@link Work#select}, of one of the step's stages. */
   record Question(int part, byte[] question) implements Selection {}
+
+  /** Say which results you have of a stage, as a {@link Collector.Listing}. */
+  record Finished(long stage) implements Request {}
 
   /** Give the thief the unclaimed task nearest to this one, or only say how many there are. */
   record Steal(int thief, boolean take, int nearTask) implements Request {}

@@ -53,18 +53,8 @@ public final class Result {
 
   /** Those of them that may have a key from the first to the last. */
   public List<Block> blocks(int section, long first, long last) {
-    int low = 0;
-    for (int high = blocks.size(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      int order = Integer.compare(blocks.get(middle).section(), section);
-      if (order < 0 || (order == 0 && Long.compareUnsigned(reach[middle], first) < 0)) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
     List<Block> found = new ArrayList<>();
-    for (Block block : blocks.subList(low, blocks.size())) {
+    for (Block block : blocks.subList(indexOf(section, first), blocks.size())) {
       if (block.section() != section || Long.compareUnsigned(block.first(), last) > 0) {
         break;
       } else if (Long.compareUnsigned(block.last(), first) >= 0) {
@@ -72,6 +62,36 @@ public final class Result {
       }
     }
     return found;
+  }
+
+  /** See {@link Stage#forwarding}. They are in the order of their sections. */
+  List<Block> blocksIn(Inbox.Cells cells) {
+    List<Block> found = new ArrayList<>();
+    for (int at = indexOf(1, 0); at < blocks.size(); ) {
+      int section = blocks.get(at).section();
+      found.addAll(blocks(section, Block.keyIn(cells.first(), 0), Block.keyIn(cells.end(), 0) - 1));
+      at = indexOf(section + 1, 0);
+    }
+    return found;
+  }
+
+  /** Of the first block that is in a later section, or in this one and reaches the key. */
+  private int indexOf(int section, long key) {
+    int low = 0;
+    for (int high = blocks.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      int order = Integer.compare(blocks.get(middle).section(), section);
+      if (order < 0 || (order == 0 && Long.compareUnsigned(reach[middle], key) < 0)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  long bytes() {
+    return blocks.stream().mapToLong(block -> block.bytes().length()).sum();
   }
 
   /** The bytes of a section's blocks, one after another. */

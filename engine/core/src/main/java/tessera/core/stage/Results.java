@@ -29,6 +29,9 @@ final class Results {
   /** So much of the heap may hold results. The rest are left to the page cache and the disk. */
   private static final int HEAP_FRACTION = 8;
 
+  /** Inboxes stay in memory until all temporary files take this fraction of the heap. */
+  private static final int INBOX_HEAP_FRACTION = 16;
+
   private final LocalFiles localFiles;
   private final Map<Long, Map<Integer, Result>> byStage = new TreeMap<>();
   private final Set<LocalFile> files = new LinkedHashSet<>();
@@ -38,6 +41,8 @@ final class Results {
 
   /** The files that are being read beside the steps, once for each reader. */
   private final List<LocalFile> pinned = new ArrayList<>();
+
+  private final Map<Long, Inbox> inboxes = new TreeMap<>();
 
   private final PagePool pool = new PagePool();
   private long heapLimit = -1;
@@ -85,6 +90,34 @@ final class Results {
         (stage, results) ->
             results.forEach((task, result) -> all.add(Holding.of(stage, task, worker, result))));
     return all;
+  }
+
+  synchronized Collector.Listing list(long stage) {
+    Map<Integer, Result> held = byStage.getOrDefault(stage, Map.of());
+    return new Collector.Listing(
+        held.keySet().stream().mapToInt(Integer::intValue).toArray(),
+        held.values().stream().mapToLong(result -> result.summary().tag()).toArray());
+  }
+
+  /** An inbox that it has for the stage already stays as it is. */
+  synchronized Inbox openInbox(long stage, Inbox.Cells cells, long heapBytes) {
+    return inboxes.computeIfAbsent(
+        stage,
+        _ -> new Inbox(cells, () -> localFiles.createTemporary(heapBytes / INBOX_HEAP_FRACTION)));
+  }
+
+  synchronized Optional<Inbox> inbox(long stage) {
+    return Optional.ofNullable(inboxes.get(stage));
+  }
+
+  synchronized void closeInbox(long stage) {
+    Optional.ofNullable(inboxes.remove(stage)).ifPresent(Inbox::close);
+  }
+
+  synchronized List<Command.Claim> claims(int worker) {
+    return inboxes.entrySet().stream()
+        .map(each -> new Command.Claim(each.getKey(), worker, each.getValue().cells))
+        .toList();
   }
 
   /** A file for one task to write, until it gives it back. */
@@ -135,6 +168,7 @@ final class Results {
   synchronized void drop(long[] stages) {
     for (long stage : stages) {
       byStage.remove(stage);
+      closeInbox(stage);
     }
     closeUnused();
   }
@@ -156,6 +190,11 @@ final class Results {
     idle.values().forEach(each -> each.retainAll(used));
   }
 
+  /** Of all the results of a stage that are here. */
+  synchronized long bytesOf(long stage) {
+    return byStage.getOrDefault(stage, Map.of()).values().stream().mapToLong(Result::bytes).sum();
+  }
+
   /** Of one section of all the results of a stage that are here. */
   synchronized long bytesOf(long stage, int section) {
     return byStage.getOrDefault(stage, Map.of()).values().stream()
@@ -174,6 +213,7 @@ final class Results {
 
   /** Only while no task runs. The pool can give back only all of its memory. */
   synchronized void makeWay(long heapBytes) {
+    List.copyOf(inboxes.keySet()).forEach(this::closeInbox);
     if (pool.bytes() > heapBytes) {
       heapLimit = 0;
       files.stream().filter(file -> !pinned.contains(file)).forEach(LocalFile::leavePool);

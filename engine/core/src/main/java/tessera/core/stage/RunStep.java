@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -36,6 +37,9 @@ final class RunStep implements Step {
   /** The temporary files of all tasks may keep this fraction of the heap. */
   private static final int TEMPORARY_HEAP_FRACTION = 6;
 
+  /** So many of the threads that have run out of tasks go on to back up other workers'. */
+  private static final int MAX_WATCHERS = 4;
+
   private final List<Command.Part> parts;
   private final int summaryBytes;
   private final List<Work> works;
@@ -46,6 +50,10 @@ final class RunStep implements Step {
   private final Placement.Machine machine;
   private final int worker;
   private final ReadAhead ahead;
+
+  /** By part. */
+  private final List<Optional<Collector>> collectors;
+
   private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
 
   private final StepCosts costs = new StepCosts();
@@ -64,7 +72,7 @@ final class RunStep implements Step {
       LiveTasks liveTasks,
       Results results,
       LocalFiles files,
-      Placement.Machine machine,
+      Placement placement,
       int worker) {
     this.parts = parts;
     this.summaryBytes = summaryBytes;
@@ -73,8 +81,9 @@ final class RunStep implements Step {
     this.liveTasks = liveTasks;
     this.results = results;
     this.files = files;
-    this.machine = machine;
     this.worker = worker;
+    machine = placement.machines().get(worker);
+    collectors = parts.stream().map(part -> collectorOf(part, placement)).toList();
     ahead = new ReadAhead(createTemporary(), this::fetch);
   }
 
@@ -85,14 +94,21 @@ final class RunStep implements Step {
       List<ReadAhead.Span> spans =
           IntStream.range(0, parts.size()).mapToObj(this::spansOf).flatMap(List::stream).toList();
       ahead.begin(spans, width);
+      AtomicInteger claiming = new AtomicInteger(width);
       threads.forEach(
           width,
           (thread, _) -> {
             costs.begin(thread.nowNanos());
             clock = thread;
             runAll(backlog::claim, thread);
+            int left = claiming.decrementAndGet();
+            if (left == 0) {
+              collectors.forEach(each -> each.ifPresent(Collector::stop));
+            }
+            if (left < MAX_WATCHERS) {
+              runAll(backlog::backUp, thread);
+            }
           });
-      threads.forEach(1, (thread, _) -> runAll(backlog::backUp, thread));
     } finally {
       ahead.release();
     }
@@ -102,6 +118,8 @@ final class RunStep implements Step {
   public byte[] answer(byte[] request) {
     return switch (Wire.decode(Request.class, request)) {
       case Request.Fetch fetch -> serve(fetch);
+      case Request.Finished(long stage) ->
+          Wire.encode(Collector.Listing.class, results.list(stage));
       case Request.Steal steal -> backlog.answer(steal);
       case Request.BackUp backUp -> backlog.answer(backUp);
       case Request.Cancel cancel -> backlog.answer(cancel);
@@ -122,6 +140,7 @@ final class RunStep implements Step {
 
   @Override
   public byte[] finish(TaskThreads threads) {
+    parts.forEach(part -> part.inputs().forEach(input -> results.closeInbox(input.stage())));
     costs.log(parts.getFirst().kind());
     List<Command.Summary> summaries =
         made.stream()
@@ -130,14 +149,22 @@ final class RunStep implements Step {
                     each.stage() == parts.getFirst().stage() && each.summaryBytes() < summaryBytes)
             .map(each -> results.summaryOf(each.stage(), each.task()))
             .toList();
-    return Wire.encode(
-        Command.Report.class,
-        new Command.Report(List.copyOf(made), List.of(), summaries, List.of()));
+    return Wire.encode(Command.Report.class, Command.Report.of(List.copyOf(made), summaries));
   }
 
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     return Wire.combine(Command.Report.class, report, other, Command.Report::with);
+  }
+
+  private Optional<Collector> collectorOf(Command.Part part, Placement placement) {
+    if (part.cells().isEmpty() || part.cells().get(worker).count() == 0) {
+      return Optional.empty();
+    }
+    long stage = part.stage();
+    Inbox inbox = results.openInbox(stage, part.cells().get(worker), machine.heapBytes());
+    return Optional.of(
+        new Collector(stage, inbox, results.bytesOf(stage), files, placement, worker, costs));
   }
 
   private LocalFile createTemporary() {
@@ -230,6 +257,7 @@ final class RunStep implements Step {
       case Request.Whole _ -> result.blocks();
       case Request.Keys(_, int section, long first, long last) ->
           result.blocks(section, first, last);
+      case Request.OfCells(Inbox.Cells cells) -> result.blocksIn(cells);
       case Request.Question(int part, byte[] question) -> works.get(part).select(result, question);
     };
   }
@@ -243,8 +271,13 @@ final class RunStep implements Step {
   private void runAll(Function<TaskThread, Optional<Backlog.Run>> source, TaskThread thread)
       throws IOException {
     for (var next = source.apply(thread); next.isPresent(); next = source.apply(thread)) {
-      new Running(next.get(), thread).runUnlessCancelled();
+      Running running = new Running(next.get(), thread);
+      running.runUnlessCancelled();
       backlog.ended(next.get(), thread);
+      Optional<Collector> collector = collectors.get(next.get().entry.part());
+      if (collector.isPresent()) {
+        collector.get().sweepAfter(running.writtenBytes, thread);
+      }
     }
   }
 
@@ -255,7 +288,9 @@ final class RunStep implements Step {
     private final TaskThread thread;
     private final LiveTasks.Live live;
     private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
+    private final List<Inbox.Loan> loans = new ArrayList<>();
     private final long side;
+    private long writtenBytes;
     private @Nullable LocalFile temporary;
     private @Nullable LocalFile sideFile;
     private Result.@Nullable Writer sideOutput;
@@ -308,11 +343,17 @@ final class RunStep implements Step {
     private void make() throws IOException {
       LocalFile file = results.takeFile(part.stage(), machine.heapBytes());
       ahead.acquire();
+      boolean finished = false;
       try {
         Result result = entry.original() == Stages.NOBODY ? compute(file) : copy(file);
         results.put(part.stage(), entry.task(), result);
+        finished = true;
+        writtenBytes = result.bytes();
         costs.finished(result, nowNanos());
       } finally {
+        for (Inbox.Loan loan : loans) {
+          loan.end(finished);
+        }
         ahead.release();
         results.giveBack(part.stage(), file);
         Optional.ofNullable(sideFile).ifPresent(taken -> results.giveBack(side, taken));
@@ -451,9 +492,32 @@ final class RunStep implements Step {
         return gather(input, new Request.Question(entry.part(), question));
       }
 
-      private List<Block> gather(int input, Request.Selection selection) {
+      @Override
+      public List<Block> readCell(int input, int cell) {
         Command.Source source = part.inputs().get(input);
         BitSet sources = sourcesOf(entry, input);
+        Optional<Inbox.Loan> loan =
+            results
+                .inbox(source.stage())
+                .filter(_ -> source.digests().length > 0)
+                .flatMap(inbox -> inbox.borrow(cell));
+        loan.ifPresent(loans::add);
+        List<Block> collected =
+            loan.map(each -> each.take(sources, source.digests())).orElse(List.of());
+        costs.readHere.add(collected);
+        List<Block> blocks =
+            gather(input, new Request.OfCells(new Inbox.Cells(cell, cell + 1)), sources);
+        blocks.addAll(Transfer.offDisk(collected, temporaryFile(), Running.this));
+        blocks.sort(Comparator.comparingInt(Block::task));
+        return blocks;
+      }
+
+      private List<Block> gather(int input, Request.Selection selection) {
+        return gather(input, selection, sourcesOf(entry, input));
+      }
+
+      private List<Block> gather(int input, Request.Selection selection, BitSet sources) {
+        Command.Source source = part.inputs().get(input);
         NavigableMap<Integer, int[]> tasks = byHolder(source, sources);
         List<Block> blocks = new ArrayList<>();
         for (int task : Objects.requireNonNullElse(tasks.remove(worker), new int[0])) {

@@ -188,6 +188,50 @@ public final class ScanStage {
     return new ScanStage(stages, unlisted.reading(input), scan, fingerprint);
   }
 
+  /** The same tasks, told something else. */
+  public ScanStage commanded(byte[] command) {
+    return new ScanStage(stages, unlistedWith(unlisted.kind, command, 0), scan, fingerprint);
+  }
+
+  /**
+   * Another kind of {@link #work} on a sample of the splits, which are spread evenly over the
+   * input's bytes. Each is a task, and has no checksum.
+   */
+  public Stage sampled(String kind, byte[] command, int count) {
+    List<Split> splits = scan.splits();
+    long stride = Math.ceilDiv(bytes() + 1, count);
+    IntStream.Builder chosen = IntStream.builder();
+    long end = stride / 2;
+    for (int split = 0; split < splits.size(); split++) {
+      end += splits.get(split).bytes();
+      if (end >= stride) {
+        chosen.add(split);
+        end %= stride;
+      }
+    }
+    int[] sample = chosen.build().toArray();
+    SplitArguments arguments = SplitArguments.of(splits);
+    return unlistedWith(kind, command, sample.length)
+        .identifiedBy(stage.identity())
+        .withArguments(
+            task ->
+                arguments.encode(Stream.of(scan.taskOf(sample[task], SplitRead.UNKNOWN_CHECKSUM))))
+        .sharing(arguments.shared());
+  }
+
+  /** About how many the splits have, once they are decompressed. */
+  public long bytes() {
+    return bytesOf(IntStream.range(0, scan.splits().size()));
+  }
+
+  private Stage unlistedWith(String kind, byte[] command, int tasks) {
+    Stage other = Stage.of(kind, command, tasks);
+    for (Stage.Input input : unlisted.inputs) {
+      other = other.reading(input.stage());
+    }
+    return other;
+  }
+
   /** Another kind of {@link #work} on the same splits. What it reads has no checksums. */
   public Stage alongside(String kind, byte[] command) {
     long[] unknown = new long[scan.splits().size()];
@@ -198,7 +242,10 @@ public final class ScanStage {
     return new ScanStage(stages, Stage.of(kind, command, 0), scan, unread).stage;
   }
 
-  /** Runs a stage from {@link #alongside}, and gives what each task's reader finished with. */
+  /**
+   * Runs a stage from {@link #alongside} or {@link #sampled}, and gives what each task's reader
+   * finished with.
+   */
   public static List<byte[]> summariesOf(Stages stages, Stage alongside) {
     return stages.summaries(alongside).stream()
         .map(bytes -> Wire.decode(Summary.class, bytes).own)
@@ -233,17 +280,26 @@ public final class ScanStage {
     return read(_ -> {});
   }
 
+  /** The same, and workers meanwhile collect so many cells: see {@link Stage#forwarding}. */
+  public Found read(int cells) throws IOException {
+    return read(_ -> {}, stage.forwarding(cells));
+  }
+
   /**
    * The same, where {@code place} runs a stage's tasks on certain workers. If a file may have been
    * edited meanwhile, all is read once more, and must have the same checksums.
    */
   Found read(Consumer<Stage> place) throws IOException {
+    return read(place, stage);
+  }
+
+  private Found read(Consumer<Stage> place, Stage first) throws IOException {
     long now = scan.changeTimes();
     long before =
         now == 0 ? 0 : stages.decide("change times", stage.identity(), Long.class, () -> now);
     noteHeld();
     place.accept(stage);
-    Found found = collect();
+    Found found = collect(first);
     long after = scan.changeTimes();
     if (after != before) {
       Stage comparison = verifiedBy(found.fingerprint).stage.identifiedBy(after).withoutCopies();
@@ -254,13 +310,13 @@ public final class ScanStage {
     return found;
   }
 
-  private Found collect() {
+  private Found collect(Stage first) {
     long[] checksums = new long[scan.splits().size()];
     List<byte[]> reports = new ArrayList<>();
     List<byte[]> summaries = new ArrayList<>();
     BadRecords[] bad = {BadRecords.NONE};
     stages.forEachSummary(
-        stage,
+        first,
         (bytes, _) -> {
           Summary summary = Wire.decode(Summary.class, bytes);
           summaries.add(summary.own);
@@ -321,8 +377,7 @@ public final class ScanStage {
   /** Text costs more to send than to parse, so only a compressed task leaves its holders. */
   private List<Stage.Offer> deal(int[] tasks, Placement placement) {
     List<Split> joined = Arrays.stream(tasks).mapToObj(this::joined).toList();
-    long inputBytes = bytesOf(IntStream.range(0, scan.splits().size()));
-    SplitAssignment assignment = SplitAssignment.ofSome(joined, inputBytes, placement);
+    SplitAssignment assignment = SplitAssignment.ofSome(joined, bytes(), placement);
     List<Stage.Offer> offers = new ArrayList<>();
     for (int i = 0; i < tasks.length; i++) {
       int reader = assignment.readerOf[i];

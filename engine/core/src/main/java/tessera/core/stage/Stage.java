@@ -59,6 +59,8 @@ public final class Stage {
   IntToLongFunction costs = _ -> 1;
   Optional<Dealer> dealer = Optional.empty();
   Optional<IntToLongFunction> digests = Optional.empty();
+  int cells;
+  Optional<IntUnaryOperator> cellOfTask = Optional.empty();
   boolean canBeCopied = true;
   Storing storing = Storing.NEVER;
 
@@ -156,6 +158,22 @@ public final class Stage {
   }
 
   /**
+   * Has its results travel towards their readers while its tasks run. Each block in a section above
+   * 0 must have its {@linkplain Block#keyIn keys in} one of so many <em>cells</em>. Every worker
+   * collects some adjacent cells, for the next stage that reads this one.
+   */
+  Stage forwarding(int cellCount) {
+    return with(copy -> copy.cells = cellCount);
+  }
+
+  /**
+   * Gives each task first to the worker that has collected a cell of its first input, if any has.
+   */
+  public Stage preferringCells(IntUnaryOperator ofTask) {
+    return with(copy -> copy.cellOfTask = Optional.of(ofTask));
+  }
+
+  /**
    * Has its results copied to the job's store. That pays if each draws on all of an earlier stage,
    * so that making one again would need all that was lost of that stage too.
    */
@@ -218,6 +236,8 @@ public final class Stage {
     copy.costs = costs;
     copy.dealer = dealer;
     copy.digests = digests;
+    copy.cells = cells;
+    copy.cellOfTask = cellOfTask;
     copy.canBeCopied = canBeCopied;
     copy.storing = storing;
     copy.digested = digested;

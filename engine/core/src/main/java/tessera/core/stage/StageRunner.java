@@ -72,7 +72,9 @@ public final class StageRunner {
         List<Command.Decision> kept = new ArrayList<>();
         decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
         List<Command.Begun> begun = live.survey(worker);
-        yield reporting(new Command.Report(results.holdings(worker), kept, List.of(), begun));
+        yield reporting(
+            new Command.Report(
+                results.holdings(worker), kept, List.of(), begun, results.claims(worker)));
       }
       case Command.Keep(List<Command.Decision> kept, byte[] then) -> {
         kept.forEach(each -> decisions.put(each.key(), each.value()));
@@ -93,13 +95,13 @@ public final class StageRunner {
             .forEach(part -> lastingStages.add(part.stage()));
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);
         yield new RunStep(
-            parts, summaryBytes, works, backlog, live, results, files, machine, worker);
+            parts, summaryBytes, works, backlog, live, results, files, placement, worker);
       }
       case Command.Summarise(long stage) -> {
         int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
         List<Command.Summary> summaries =
             Arrays.stream(tasks).mapToObj(task -> results.summaryOf(stage, task)).toList();
-        yield reporting(new Command.Report(List.of(), List.of(), summaries, List.of()));
+        yield reporting(Command.Report.of(List.of(), summaries));
       }
       case Command.OfStore(String prefix) ->
           store

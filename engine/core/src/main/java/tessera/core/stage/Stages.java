@@ -63,6 +63,7 @@ public final class Stages {
     Command.Report held = run(new Command.Survey(), Map.of());
     holdings.addAll(held.holdings());
     held.begun().forEach(holdings::addBegun);
+    held.claims().forEach(holdings.cellOwners::add);
     resumed = !held.holdings().isEmpty();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =

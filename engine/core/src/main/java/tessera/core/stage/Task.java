@@ -46,6 +46,11 @@ public interface Task {
   /** As {@link #read}, for the blocks that {@link Work#select} chooses where each result is. */
   List<Block> select(int input, byte[] question);
 
+  /**
+   * As {@link #read}, for one cell of an input that was {@linkplain ScanStage#read(int) forwarded}.
+   */
+  List<Block> readCell(int input, int cell);
+
   /** A file that is deleted when the task ends. It is in memory as far as there is room. */
   LocalFile temporaryFile();
 }

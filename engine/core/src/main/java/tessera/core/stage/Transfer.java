@@ -11,8 +11,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import tessera.core.input.LocalFile;
 import tessera.core.step.TaskThread;
@@ -51,12 +53,22 @@ final class Transfer {
   private record Asked(Wanted wanted, CompletableFuture<byte[]> answer, List<Block> blocks) {}
 
   private final TaskThread thread;
+  private final Consumer<CompletableFuture<?>> waiter;
   private final int self;
   private final int answerBytes;
   private final int mostAtOnce;
 
   Transfer(TaskThread thread, int self, Placement.Machine machine) {
+    this(thread, thread::await, self, machine);
+  }
+
+  private Transfer(
+      TaskThread thread,
+      Consumer<CompletableFuture<?>> waiter,
+      int self,
+      Placement.Machine machine) {
     this.thread = thread;
+    this.waiter = waiter;
     this.self = self;
     long affordable = machine.heapBytes() / HEAP_FRACTION / machine.threads();
     int wanted =
@@ -66,12 +78,26 @@ final class Transfer {
     mostAtOnce = Math.clamp(affordable / answerBytes, WINDOW_ANSWERS, MAX_REQUESTS_AT_ONCE);
   }
 
+  /** For work beside a thread, whose waits are not that thread's. */
+  static Transfer inBackground(TaskThread thread, int self, Placement.Machine machine) {
+    return new Transfer(thread, thread::awaitDetached, self, machine);
+  }
+
   /** Returns the blocks, those of each task in their order. */
   List<Block> fetch(
       long stage,
       NavigableMap<Integer, int[]> tasksByHolder,
       Request.Selection selection,
       LocalFile into) {
+    return fetch(stage, tasksByHolder, selection, _ -> into);
+  }
+
+  /** The same, into a file that depends on each block's first key. */
+  List<Block> fetch(
+      long stage,
+      NavigableMap<Integer, int[]> tasksByHolder,
+      Request.Selection selection,
+      LongFunction<LocalFile> into) {
     // Each worker starts just past itself, so that they do not all turn to one holder at once.
     Queue<Wanted> unasked = new ArrayDeque<>();
     for (var half :
@@ -104,9 +130,30 @@ final class Transfer {
     return byRequest.stream().flatMap(List::stream).toList();
   }
 
+  /**
+   * Copies those of some local blocks that are on the disk, in one pass, for a reader that takes
+   * them in another order.
+   */
+  static List<Block> offDisk(List<Block> blocks, LocalFile into, TaskThread thread) {
+    List<Block> moved = new ArrayList<>();
+    byte[] buffer = {};
+    for (Block block : blocks) {
+      LocalFile.Block<byte[]> bytes = block.bytes();
+      if (bytes.isOnDisk()) {
+        thread.checkAborted();
+        buffer = bytes.read(buffer);
+        bytes = into.append(buffer, 0, bytes.length());
+      }
+      moved.add(
+          new Block(
+              block.task(), block.section(), block.first(), block.last(), block.tag(), bytes));
+    }
+    return moved;
+  }
+
   /** One slow holder must not keep the others from being asked. */
   private int awaitAny(List<Asked> open) {
-    thread.await(
+    waiter.accept(
         CompletableFuture.anyOf(
             open.stream().map(Asked::answer).toArray(CompletableFuture<?>[]::new)));
     int index = 0;
@@ -199,7 +246,7 @@ final class Transfer {
     return rest;
   }
 
-  private static void unpack(ByteBuffer in, LocalFile into, List<Block> blocks) {
+  private static void unpack(ByteBuffer in, LongFunction<LocalFile> into, List<Block> blocks) {
     while (in.hasRemaining()) {
       int task = in.getInt();
       int section = in.getInt();
@@ -209,7 +256,12 @@ final class Transfer {
       int length = in.getInt();
       blocks.add(
           new Block(
-              task, section, first, last, tag, into.append(in.array(), in.position(), length)));
+              task,
+              section,
+              first,
+              last,
+              tag,
+              into.apply(first).append(in.array(), in.position(), length)));
       in.position(in.position() + length);
     }
   }

@@ -122,7 +122,7 @@ final class ThreadedWorkers implements Steps {
                   throw new UncheckedIOException(e);
                 }
               },
-              task -> new Thread(task).start()));
+              inTurn ? Runnable::run : task -> new Thread(task).start()));
     }
 
     @Override
@@ -156,8 +156,12 @@ final class ThreadedWorkers implements Steps {
     @Override
     public CompletableFuture<byte[]> ask(int worker, byte[] request) {
       beforeAsking.run();
-      boolean fetches = Wire.decode(Request.class, request) instanceof Request.Fetch;
-      byte[] answer = fetches || sharing ? open.get(worker).answer(request) : new byte[0];
+      Request asked = Wire.decode(Request.class, request);
+      boolean fetches = asked instanceof Request.Fetch;
+      byte[] answer =
+          fetches || sharing || asked instanceof Request.Finished
+              ? open.get(worker).answer(request)
+              : new byte[0];
       answeredBytes.addAndGet(fetches ? answer.length : 0);
       return CompletableFuture.completedFuture(answer);
     }

@@ -104,9 +104,7 @@ public final class AnyIdGraphTable implements KernelInput {
         MergeBuckets.KIND,
         (command, _) ->
             new MergeBuckets(
-                Wire.decode(MergeBuckets.Command.class, command),
-                store,
-                NameBlock.bytesFor(input)));
+                Wire.decode(MergeBuckets.Plan.class, command), store, NameBlock.bytesFor(input)));
     runner.outlastsLoad(MergeBuckets.KIND);
     NameScan.define(
         runner,

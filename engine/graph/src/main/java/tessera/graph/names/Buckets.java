@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import tessera.graph.ids.Bits;
 
@@ -39,9 +41,52 @@ record Buckets(List<byte[]> lowers) {
   /** A bucket may miss the mean by this share of it, so as to end at one of the {@link Cuts}. */
   private static final double TOLERANCE = 0.6;
 
+  /** A cell that is so many times the mean is cut again, although that wastes its forwarding. */
+  private static final double MAX_EXCESS = 2.5;
+
+  static final Buckets ONE = new Buckets(List.of(new byte[0]));
+
+  /** For runs that were written without knowing the buckets. */
   static Weighed cut(List<Sample> samples, int wanted, int runs) {
+    long all = weightOf(samples);
+    double count = Math.min(wanted, Math.max(all / MIN_KEYS_PER_RUN, FEW_BLOCKS) / (runs + 1.0));
+    return cut(new byte[0], samples, Math.clamp(all / count, MIN_KEYS, MAX_KEYS), TOLERANCE);
+  }
+
+  /** Cells for runs that are yet to be written, which are as even as the samples allow. */
+  static Buckets even(List<Sample> samples, int wanted) {
+    return cut(new byte[0], samples, Math.max(1, (double) weightOf(samples) / wanted), 0).buckets;
+  }
+
+  /** These cells as buckets, but for those that have turned out far too large. */
+  Weighed refine(List<Sample> samples) {
+    Map<Integer, List<Sample>> byCell =
+        samples.stream().collect(Collectors.groupingBy(sample -> of(sample.key)));
+    double mean = Math.clamp((double) weightOf(samples) / count(), MIN_KEYS, MAX_KEYS);
+    List<byte[]> all = new ArrayList<>();
+    LongStream.Builder sizes = LongStream.builder();
+    for (int cell = 0; cell < count(); cell++) {
+      List<Sample> own = byCell.getOrDefault(cell, List.of());
+      if (weightOf(own) > MAX_EXCESS * mean) {
+        Weighed parts = cut(lowers.get(cell), own, mean, TOLERANCE);
+        all.addAll(parts.buckets.lowers);
+        Arrays.stream(parts.keys).forEach(sizes);
+      } else {
+        all.add(lowers.get(cell));
+        sizes.add(weightOf(own));
+      }
+    }
+    return new Weighed(new Buckets(all), sizes.build().toArray());
+  }
+
+  private static long weightOf(List<Sample> samples) {
+    return samples.stream().mapToLong(Sample::weight).sum();
+  }
+
+  /** No sample is below {@code least}. */
+  private static Weighed cut(byte[] least, List<Sample> samples, double mean, double tolerance) {
     NavigableMap<byte[], Long> weights = new TreeMap<>(Arrays::compareUnsigned);
-    weights.put(new byte[0], 0L);
+    weights.put(least, 0L);
     samples.forEach(sample -> weights.merge(sample.key, sample.weight, Long::sum));
     List<byte[]> keys = List.copyOf(weights.keySet());
     long[] before = new long[keys.size() + 1];
@@ -53,18 +98,15 @@ record Buckets(List<byte[]> lowers) {
       at++;
     }
     long all = before[keys.size()];
-    double count = Math.min(wanted, Math.max(all / MIN_KEYS_PER_RUN, FEW_BLOCKS) / (runs + 1.0));
-    double mean = Math.clamp(all / count, MIN_KEYS, MAX_KEYS);
-
-    List<byte[]> lowers = new ArrayList<>(List.of(new byte[0]));
+    List<byte[]> lowers = new ArrayList<>(List.of(least));
     LongStream.Builder sizes = LongStream.builder();
     int start = 0;
-    while (all - before[start] > (1 + TOLERANCE) * mean) {
-      int from = firstAbove(before, start, (1 - TOLERANCE) * mean);
+    while (all - before[start] > (1 + tolerance) * mean) {
+      int from = firstAbove(before, start, (1 - tolerance) * mean);
       if (from == keys.size()) {
         break;
       }
-      int to = firstAbove(before, start, (1 + TOLERANCE) * mean);
+      int to = firstAbove(before, start, (1 + tolerance) * mean);
       int end = Cuts.shallowest(depths, from, Math.max(from + 1, to));
       byte[] lower = Arrays.copyOf(keys.get(end), Cuts.shared(depths[end]) + 1);
       lower[lower.length - 1] = Cuts.lastByte(depths[end], lower[lower.length - 1]);

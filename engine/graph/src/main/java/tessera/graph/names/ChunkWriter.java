@@ -14,21 +14,34 @@ import tessera.graph.rows.StoredBlock;
  * <p>A chunk ends with the very edge that fills it, so another worker cuts the same runs.
  */
 final class ChunkWriter {
+  /** Some thousands of URLs. */
+  private static final int PILOT_BYTES = 2 << 20;
+
   private final Chunk chunk;
   private final Task task;
   private final Result.Writer rowOutput;
   private final int chunkBytes;
+  private final boolean pilot;
   private final long seed;
   private final Runs.Writer runs;
   private final RowBlocks coding = new RowBlocks();
   private int precedence;
 
-  ChunkWriter(Chunk chunk, Task task, RunSizes sizes, boolean numbered) {
+  /** Ends the read of a pilot. */
+  static final class Enough extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  /**
+   * @param pilot whether to throw {@link Enough} after one short run
+   */
+  ChunkWriter(Chunk chunk, Task task, Runs.Shape shape, boolean numbered, boolean pilot) {
+    this.pilot = pilot;
     this.chunk = chunk;
     this.task = task;
     rowOutput = task.sideOutput();
-    chunkBytes = sizes.chunkBytes();
-    runs = new Runs.Writer(task.output(), task.index(), sizes, numbered);
+    chunkBytes = Math.min(shape.sizes().chunkBytes(), pilot ? PILOT_BYTES : Integer.MAX_VALUE);
+    runs = new Runs.Writer(task.output(), task.index(), shape, numbered);
     // The argument has the files' times, which whoever wrote the names could not foresee.
     seed = Stage.hash(task.index(), task.argument());
     chunk.clear(seed);
@@ -63,6 +76,9 @@ final class ChunkWriter {
   private void endChunkIfFull() {
     if (chunk.bytes() >= chunkBytes) {
       endChunk();
+      if (pilot) {
+        throw new Enough();
+      }
     }
   }
 

@@ -153,6 +153,12 @@ final class Groups {
       return found().map(Found::runs).toList();
     }
 
+    /** The parts of the function follow each other. */
+    @Override
+    public boolean isOrdered() {
+      return true;
+    }
+
     @Override
     public Scanned scan(Stages stages) throws IOException {
       Scanned scanned = ofPages.scan(stages);
@@ -249,7 +255,7 @@ final class Groups {
       firstId = command.firstIds[task.index()];
       chunkBytes = command.sizes.chunkBytes();
       chunk = new Chunk(chunkBytes, false);
-      runs = new Runs.Writer(task.output(), task.index(), command.sizes, false);
+      runs = new Runs.Writer(task.output(), task.index(), Runs.Shape.of(command.sizes), false);
       chunk.clear(firstId);
     }
 

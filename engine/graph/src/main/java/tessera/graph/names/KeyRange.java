@@ -8,6 +8,10 @@ record KeyRange(byte[] lower, byte[] upper) {
     return upper.length > 0;
   }
 
+  boolean isSameAs(KeyRange other) {
+    return Arrays.equals(lower, other.lower) && Arrays.equals(upper, other.upper);
+  }
+
   boolean endsAbove(byte[] key) {
     return !hasEnd() || Arrays.compareUnsigned(key, upper) < 0;
   }

@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
@@ -26,7 +28,7 @@ import tessera.protocol.Wire;
  * <pre>
  * section KEYS       the bucket's part of the dictionary, in {@link NameBlock}s, by a {@link Packer}
  * section INDEX      their {@link KeyIndex}
- * section NUMBERS    under each run's {@link Run#key}, its keys' numbers: see {@link NumberLists}
+ * section NUMBERS    the numbers of each run's keys: see {@link NumberLists}
  * section SHIFTS     a {@link StepFunction.Part}: each key's number less that in the saved graph
  * </pre>
  */
@@ -46,8 +48,13 @@ final class MergeBuckets implements Work {
    */
   record Command(String location, boolean numbered) {}
 
-  /** See {@link RunSizes#oneMachine}. */
-  record Argument(KeyRange range, List<SavedNames.Block> saved, boolean oneMachine) {}
+  /** What every task is told. See {@link RunSizes#oneMachine}. */
+  record Plan(Command command, List<Batch> batches, boolean oneMachine) {}
+
+  /**
+   * @param cell the cell of the runs that is just this range, if there is one
+   */
+  record Argument(KeyRange range, Optional<Integer> cell, List<SavedNames.Block> saved) {}
 
   /** One of the runs of a task, and how many keys it has. */
   record Run(int task, int index, int keys) {
@@ -61,17 +68,28 @@ final class MergeBuckets implements Work {
   }
 
   private final Command command;
+  private final boolean oneMachine;
   private final FileStore store;
   private final int blockBytes;
   private final Map<Result, List<KeyIndex>> indexes = new ConcurrentHashMap<>();
 
-  MergeBuckets(Command command, FileStore store, int blockBytes) {
+  /** By a run's key, its {@link NumberLists#slot}. */
+  private final Map<Long, Long> slots = new HashMap<>();
+
+  MergeBuckets(Plan plan, FileStore store, int blockBytes) {
     this.blockBytes = blockBytes;
-    this.command = command;
+    command = plan.command;
+    oneMachine = plan.oneMachine;
     this.store = store;
+    for (int batch = 0; batch < plan.batches.size(); batch++) {
+      List<Run> runs = plan.batches.get(batch).runs;
+      for (int position = 0; position < runs.size(); position++) {
+        slots.put(runs.get(position).key(), NumberLists.slot(batch, position));
+      }
+    }
   }
 
-  /** The argument of a task of {@link Numbering#forEachRun}: some adjacent runs. */
+  /** The argument of a task of {@link Numbering#forEachRun}: some ascending runs. */
   record Batch(List<Run> runs) {
     long keys() {
       return runs.stream().mapToLong(Run::keys).sum();
@@ -90,13 +108,20 @@ final class MergeBuckets implements Work {
    */
   static void forEachRun(Task task, long[] firstIds, BiConsumer<List<Block>, long[]> visitor) {
     List<Run> runs = Wire.decode(Batch.class, task.argument()).runs;
+    Work.Keys keys = numbersOf(task.index());
     Map<Long, List<Block>> numbers =
-        task.read(1, NUMBERS, runs.getFirst().key(), runs.getLast().key()).stream()
+        task.read(keys.input(), keys.section(), keys.first(), keys.last()).stream()
             .collect(Collectors.groupingBy(Block::first));
     Map<Integer, List<Block>> uses = new HashMap<>();
-    for (Run run : runs) {
+    NumberLists.Reader pack = new NumberLists.Reader(List.of(), firstIds);
+    for (int position = 0; position < runs.size(); position++) {
+      Run run = runs.get(position);
+      long slot = NumberLists.slot(task.index(), position);
+      if (slot == NumberLists.packOf(slot)) {
+        pack = new NumberLists.Reader(numbers.getOrDefault(slot, List.of()), firstIds);
+      }
       long[] ids = new long[run.keys];
-      int count = NumberLists.read(numbers.getOrDefault(run.key(), List.of()), firstIds, ids);
+      int count = pack.read(slot, ids);
       if (count != run.keys) {
         throw new IllegalStateException(
             "the buckets numbered %d of a run's %d names".formatted(count, run.keys));
@@ -108,9 +133,9 @@ final class MergeBuckets implements Work {
   }
 
   /** What {@link #forEachRun} reads of the buckets. */
-  static Work.Keys numbersOf(int task, byte[] argument) {
-    List<Run> runs = Wire.decode(Batch.class, argument).runs;
-    return new Work.Keys(1, NUMBERS, runs.getFirst().key(), runs.getLast().key(), task);
+  static Work.Keys numbersOf(int task) {
+    return new Work.Keys(
+        1, NUMBERS, NumberLists.slot(task, 0), NumberLists.slot(task + 1, 0) - 1, task);
   }
 
   @Override
@@ -124,7 +149,11 @@ final class MergeBuckets implements Work {
   public byte[] run(Task task) throws IOException {
     Argument argument = Wire.decode(Argument.class, task.argument());
     Map<Long, List<Block>> byRun = new LinkedHashMap<>();
-    for (Block block : task.select(0, Wire.encode(KeyRange.class, argument.range))) {
+    for (Block block :
+        argument
+            .cell
+            .map(cell -> task.readCell(0, cell))
+            .orElseGet(() -> task.select(0, Wire.encode(KeyRange.class, argument.range)))) {
       byRun
           .computeIfAbsent(Run.key(block.task(), Runs.runOf(block)), _ -> new ArrayList<>())
           .add(block);
@@ -137,11 +166,15 @@ final class MergeBuckets implements Work {
       runs.add(saved);
       NumberLists lists =
           new NumberLists(
-              byRun.keySet().stream().mapToLong(Long::longValue).toArray(), task.output(), NUMBERS);
+              byRun.keySet().stream()
+                  .mapToLong(run -> Objects.requireNonNull(slots.get(run)))
+                  .toArray(),
+              task.output(),
+              NUMBERS);
       var keys =
           new NameBlock.Writer(
               packer,
-              new Packer.Section(task.output(), KEYS, argument.oneMachine),
+              new Packer.Section(task.output(), KEYS, oneMachine),
               command.numbered,
               blockBytes);
       return Wire.encode(

@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tessera.core.input.BadRecords;
 import tessera.core.input.Scan;
 import tessera.core.input.SplitRead;
 import tessera.core.stage.ScanStage;
@@ -16,6 +17,7 @@ import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.core.stage.Task;
+import tessera.core.stage.Work;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.RuleCounts;
@@ -25,7 +27,14 @@ import tessera.graph.load.FirstPass;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
-/** The driver's side of the stage that reads names from files into {@link Runs}, in one epoch. */
+/**
+ * The driver's side of the stage that reads names from files into {@link Runs}, in one epoch.
+ *
+ * <p>On a cluster, a <em>pilot</em> first reads the heads of some splits, and cuts their names into
+ * <em>cells</em>. The runs then travel to the workers that will merge those cells while the scan
+ * goes on. Heads may be a poor sample, which costs that overlap and nothing else: see {@link
+ * Buckets#refine}.
+ */
 final class NameScan implements Numbering.Source {
   /** What the first read settles. The ids follow from that. */
   record Recorded(
@@ -42,14 +51,27 @@ final class NameScan implements Numbering.Source {
   /**
    * @param saved the form of the saved names, if there are any
    */
-  private record Command(RunSizes sizes, Optional<NameForm> saved) {}
+  private record Command(Runs.Shape shape, boolean pilot, Optional<NameForm> saved) {}
+
+  private static final String SAMPLE = "sampling before ";
+  private static final int MIN_HEADS = 64;
+
+  /** So cells differ by about a sixth. */
+  private static final int SAMPLES_PER_CELL = 32;
 
   private final Stages stages;
   private final String kind;
   private final Scan.Source files;
   private final String location;
   private final LinkRules.Reading rules;
-  private final byte[] scanCommand;
+  private final RunSizes sizes;
+  private final Optional<NameForm> form;
+  private final Optional<Recorded> before;
+  private final Buckets cells;
+
+  /** The scan's tasks, as if there were no cells. */
+  private @Nullable ScanStage uncut;
+
   private @Nullable ScanStage scan;
   private @Nullable List<byte[]> summaries;
 
@@ -75,15 +97,25 @@ final class NameScan implements Numbering.Source {
     this.files = files;
     this.rules = rules;
     location = command.location();
-    RunSizes sizes = RunSizes.decide(stages);
-    Optional<NameForm> form = Optional.of(saved.form()).filter(_ -> !saved.blocks().isEmpty());
-    scanCommand = Wire.encode(Command.class, new Command(sizes, form));
+    this.before = before;
+    sizes = RunSizes.decide(stages);
+    form = Optional.of(saved.form()).filter(_ -> !saved.blocks().isEmpty());
+    // The heads would say nothing of saved names, and a list of numbered ones is in order.
+    cells =
+        form.isPresent() || command.numbered() || sizes.oneMachine()
+            ? Buckets.ONE
+            : stages.decide(
+                "cells of " + kind,
+                Stage.hash(0, commandFor(Buckets.ONE)),
+                Buckets.class,
+                this::pilot);
     recorded = before.isPresent() ? before.get() : readFirst(saved);
     if (recorded.savedNames != saved.fingerprint()) {
       throw Scan.changed(location);
     }
     long key = Stage.hash(kind.hashCode(), Wire.encode(Recorded.class, recorded));
-    numbering = new Numbering(stages, key, this, sizes, command, saved);
+    numbering =
+        new Numbering(stages, Stage.hash(key, commandFor(cells)), this, sizes, command, saved);
   }
 
   /**
@@ -98,11 +130,10 @@ final class NameScan implements Numbering.Source {
       boolean weighted,
       boolean numbered,
       BiFunction<Placement.Machine, Optional<NameForm>, Parser> parsers) {
-    runner.define(
-        kind,
+    BiFunction<byte[], Placement.Machine, Work> work =
         (command, machine) -> {
           Command given = Wire.decode(Command.class, command);
-          RunSizes sizes = given.sizes;
+          RunSizes sizes = given.shape.sizes();
           Parser parser = parsers.apply(machine, given.saved);
           Queue<Chunk> idle = new ConcurrentLinkedQueue<>();
           Function<Task, ScanStage.Reader> readers =
@@ -110,11 +141,16 @@ final class NameScan implements Numbering.Source {
                 Chunk chunk =
                     Objects.requireNonNullElseGet(
                         idle.poll(), () -> new Chunk(sizes.chunkBytes(), weighted));
-                ChunkWriter writer = new ChunkWriter(chunk, task, sizes, numbered);
+                ChunkWriter writer =
+                    new ChunkWriter(chunk, task, given.shape, numbered, given.pilot);
                 return new ScanStage.Reader() {
                   @Override
                   public SplitRead.Outcome read(SplitRead split) throws IOException {
-                    return parser.read(split, writer, task);
+                    try {
+                      return parser.read(split, writer, task);
+                    } catch (ChunkWriter.Enough _) {
+                      return new SplitRead.Outcome(0, BadRecords.NONE, new byte[0]);
+                    }
                   }
 
                   @Override
@@ -125,8 +161,11 @@ final class NameScan implements Numbering.Source {
                   }
                 };
               };
-          return ScanStage.work(readers, parser::expect).atMost(sizes.chunksOn(machine));
-        });
+          return ScanStage.work(readers, given.pilot ? _ -> {} : parser::expect)
+              .atMost(sizes.chunksOn(machine));
+        };
+    runner.define(kind, work);
+    runner.define(SAMPLE + kind, work);
   }
 
   @Override
@@ -136,7 +175,12 @@ final class NameScan implements Numbering.Source {
 
   @Override
   public List<byte[]> summaries() throws IOException {
-    return summaries == null ? listed().read().summaries() : summaries;
+    return summaries == null ? read(listed()).summaries() : summaries;
+  }
+
+  @Override
+  public Buckets cells() {
+    return cells;
   }
 
   /** Deletes these workers' runs, if this epoch has had to do with them. */
@@ -147,8 +191,7 @@ final class NameScan implements Numbering.Source {
   }
 
   private Recorded readFirst(SavedNames saved) throws IOException {
-    ScanStage first =
-        FirstPass.before(stages, ScanStage.first(stages, kind, scanCommand, files), kind, rules);
+    ScanStage first = uncut().commanded(commandFor(cells));
     long key = Stage.hash(first.stage().identity(), saved.fingerprint());
     Recorded settled =
         stages.decide(
@@ -156,7 +199,7 @@ final class NameScan implements Numbering.Source {
             key,
             Recorded.class,
             () -> {
-              ScanStage.Found found = first.read();
+              ScanStage.Found found = read(first);
               ReadSummary summary =
                   found.reports().stream()
                       .filter(report -> report.length > 0)
@@ -177,9 +220,47 @@ final class NameScan implements Numbering.Source {
 
   private ScanStage listed() throws IOException {
     if (scan == null) {
-      scan = ScanStage.again(stages, kind, scanCommand, files, recorded.splits, location);
-      scan = FirstPass.before(stages, scan, kind, rules);
+      scan = uncut().commanded(commandFor(cells));
     }
     return scan;
+  }
+
+  private ScanStage uncut() throws IOException {
+    if (uncut == null) {
+      byte[] command = commandFor(Buckets.ONE);
+      ScanStage splits =
+          before.isPresent()
+              ? ScanStage.again(stages, kind, command, files, before.get().splits, location)
+              : ScanStage.first(stages, kind, command, files);
+      uncut = FirstPass.before(stages, splits, kind, rules);
+    }
+    return uncut;
+  }
+
+  private ScanStage.Found read(ScanStage splits) throws IOException {
+    return cells.count() > 1 ? splits.read(cells.count()) : splits.read();
+  }
+
+  private Buckets pilot() throws IOException {
+    int wanted = sizes.cells(uncut().bytes());
+    if (wanted == 1) {
+      return Buckets.ONE;
+    }
+    int heads = Math.min(Math.max(MIN_HEADS, sizes.threads()), uncut().scan().splits().size());
+    var shape = new Runs.Shape(sizes, Buckets.ONE, Math.ceilDiv(SAMPLES_PER_CELL * wanted, heads));
+    Stage pilot =
+        uncut()
+            .sampled(
+                SAMPLE + kind, Wire.encode(Command.class, new Command(shape, true, form)), heads);
+    List<Buckets.Sample> samples =
+        ScanStage.summariesOf(stages, pilot).stream()
+            .flatMap(summary -> Wire.decode(Runs.Summary.class, summary).samples().stream())
+            .toList();
+    return Buckets.even(samples, wanted);
+  }
+
+  private byte[] commandFor(Buckets bounds) {
+    var shape = new Runs.Shape(sizes, bounds, sizes.samples());
+    return Wire.encode(Command.class, new Command(shape, false, form));
   }
 }

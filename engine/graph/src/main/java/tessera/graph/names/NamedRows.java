@@ -279,7 +279,7 @@ final class NamedRows {
         new Work() {
           @Override
           public Optional<Keys> keysOf(int task, byte[] argument) {
-            return Optional.of(MergeBuckets.numbersOf(task, argument));
+            return Optional.of(MergeBuckets.numbersOf(task));
           }
 
           @Override

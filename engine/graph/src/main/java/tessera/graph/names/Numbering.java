@@ -3,7 +3,11 @@ package tessera.graph.names;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import tessera.core.stage.Stage;
 import tessera.core.stage.Stages;
@@ -18,12 +22,25 @@ import tessera.protocol.Wire;
  * is simply made anew.
  */
 final class Numbering {
-  /** A stage whose results are {@link Runs}. Neither method is called unless work is to be done. */
+  /**
+   * A stage whose results are {@link Runs}. The stage and its summaries are not asked for unless
+   * work is to be done.
+   */
   interface Source {
     Stage stage() throws IOException;
 
     /** Each task's, as it was encoded. */
     List<byte[]> summaries() throws IOException;
+
+    /** At whose bounds every run ends a block. */
+    default Buckets cells() {
+      return Buckets.ONE;
+    }
+
+    /** Whether the batches of {@link #forEachRun} must have the runs in their order. */
+    default boolean isOrdered() {
+      return false;
+    }
   }
 
   /** A batch asks every worker for its ids, so there are only enough to even the threads out. */
@@ -82,6 +99,7 @@ final class Numbering {
     return withoutInput()
         .withArguments(this::argumentOf)
         .withCosts(bucket -> cut.costs[bucket])
+        .preferringCells(this::cellOf)
         .reading(source.stage())
         .stored();
   }
@@ -129,26 +147,41 @@ final class Numbering {
       samples.addAll(summary.samples());
     }
     int wanted = sizes.buckets(new Batch(runs).keys() / Math.max(1, runs.size()));
-    Buckets.Weighed cut = Buckets.cut(samples, wanted, runs.size());
+    Buckets.Weighed cut =
+        source.cells().count() > 1
+            ? source.cells().refine(samples)
+            : Buckets.cut(samples, wanted, runs.size());
     return new Cut(source.stage().version(), inBatches(runs), cut.buckets(), cut.keys());
   }
 
-  /** The runs of a batch have one holder. */
+  /** The runs of a batch have one holder, whose batches are about equal. */
   private List<Batch> inBatches(List<Run> runs) throws IOException {
     int[] holders = stages.holders(source.stage());
-    long keysEach = new Batch(runs).keys() / BATCHES_PER_THREAD / sizes.threads();
-    List<Batch> batches = new ArrayList<>();
-    for (int from = 0, to; from < runs.size(); from = to) {
-      int holder = holders[runs.get(from).task()];
-      long keys = runs.get(from).keys();
-      for (to = from + 1;
-          to < runs.size()
-              && holders[runs.get(to).task()] == holder
-              && keys + runs.get(to).keys() / 2 < keysEach;
-          to++) {
-        keys += runs.get(to).keys();
+    List<List<Run>> groups = new ArrayList<>();
+    Map<Integer, List<Run>> open = new HashMap<>();
+    for (Run run : runs) {
+      if (!open.containsKey(holders[run.task()])) {
+        if (source.isOrdered()) {
+          open.clear();
+        }
+        groups.add(new ArrayList<>());
       }
-      batches.add(new Batch(runs.subList(from, to)));
+      open.computeIfAbsent(holders[run.task()], _ -> groups.getLast()).add(run);
+    }
+    double keysEach = (new Batch(runs).keys() + 1.0) / BATCHES_PER_THREAD / sizes.threads();
+    List<Batch> batches = new ArrayList<>();
+    for (List<Run> group : groups) {
+      long all = new Batch(group).keys() + 1;
+      long count = Math.max(1, Math.round(all / keysEach));
+      Map<Long, List<Run>> parts = new TreeMap<>();
+      long before = 0;
+      for (Run run : group) {
+        parts
+            .computeIfAbsent((before + run.keys() / 2) * count / all, _ -> new ArrayList<>())
+            .add(run);
+        before += run.keys();
+      }
+      parts.values().forEach(part -> batches.add(new Batch(part)));
     }
     return batches;
   }
@@ -162,17 +195,24 @@ final class Numbering {
   }
 
   private Stage withoutInput() {
+    var plan = new MergeBuckets.Plan(command, cut.batches, sizes.oneMachine());
     return Stage.of(
-            MergeBuckets.KIND,
-            Wire.encode(MergeBuckets.Command.class, command),
-            cut.buckets.count())
+            MergeBuckets.KIND, Wire.encode(MergeBuckets.Plan.class, plan), cut.buckets.count())
         .identifiedBy(Stage.hash(saved.fingerprint(), Wire.encode(Buckets.class, cut.buckets)));
   }
 
   private byte[] argumentOf(int bucket) {
     KeyRange range = cut.buckets.range(bucket);
+    Optional<Integer> whole =
+        Optional.of(cellOf(bucket))
+            .filter(
+                cell -> source.cells().count() > 1 && source.cells().range(cell).isSameAs(range));
     return Wire.encode(
         MergeBuckets.Argument.class,
-        new MergeBuckets.Argument(range, saved.overlapping(range), sizes.oneMachine()));
+        new MergeBuckets.Argument(range, whole, saved.overlapping(range)));
+  }
+
+  private int cellOf(int bucket) {
+    return source.cells().of(cut.buckets.lowers().get(bucket));
   }
 }

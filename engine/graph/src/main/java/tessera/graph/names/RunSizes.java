@@ -46,6 +46,11 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
 
   private static final int FEW_BUCKETS = 64;
 
+  /** More cells would make the pieces small, and fewer would make the merge's last tasks long. */
+  private static final int USUAL_CELLS = 4096;
+
+  private static final int INPUT_BYTES_PER_CELL = 1 << 30;
+
   static RunSizes decide(Stages stages) throws IOException {
     return stages.decide("sizes of runs", 0, RunSizes.class, () -> of(stages.placement()));
   }
@@ -72,7 +77,25 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
         MAX_BUCKETS_PER_THREAD * threads);
   }
 
-  /** The most bytes in a block of a run that has so many keys. */
+  /**
+   * Into how many cells to forward the runs of so much input. One means not at all: without a
+   * network there is nothing to overlap, and a short scan would not repay its pilot.
+   */
+  int cells(long inputBytes) {
+    if (oneMachine || inputBytes / threads < chunkBytes) {
+      return 1;
+    }
+    int usual =
+        Math.clamp(USUAL_CELLS, MIN_BUCKETS_PER_THREAD * threads, MAX_BUCKETS_PER_THREAD * threads);
+    return (int) Math.max(Math.max(FEW_BUCKETS, usual), inputBytes / INPUT_BYTES_PER_CELL);
+  }
+
+  /** The most bytes in a block of a run that ends one with each cell. */
+  int blockBytesInCells() {
+    return Math.clamp(chunkBytes / RUNS_PER_THREAD / threads, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+  }
+
+  /** The same in a run that knows no cells, and has so many keys. */
   int blockBytes(int keys) {
     long mergeable = chunkBytes / 2 / RUNS_PER_THREAD / threads;
     long wanted = (long) USUAL_ENTRY_BYTES * keys / BLOCKS_PER_BUCKET / buckets(keys);

@@ -16,13 +16,26 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * section INDEXES    a {@link KeyIndex} for each run
- * section keysOf     its {@link Packer} blocks of {@link FrontCoder} entries, each from a whole key on
+ * section keysOf     its {@link Packer} blocks of {@link FrontCoder} entries, each from a whole key on.
+ *                    A block lies in one cell, and is keyed by that and its number
  * section usesOf     what refers to its keys by their positions
  * </pre>
  */
 final class Runs {
   /** What a task says of its runs: the size of each, and a sample of all. */
   record Summary(List<Integer> keys, List<Buckets.Sample> samples) {}
+
+  /**
+   * How runs are written.
+   *
+   * @param cells every run ends a block at each of their bounds
+   * @param samples how many of each run's keys go into the summary
+   */
+  record Shape(RunSizes sizes, Buckets cells, int samples) {
+    static Shape of(RunSizes sizes) {
+      return new Shape(sizes, Buckets.ONE, sizes.samples());
+    }
+  }
 
   private static final int INDEXES = 0;
 
@@ -46,8 +59,11 @@ final class Runs {
     List<Block> found = new ArrayList<>();
     for (int run = 0; run < indexes.size(); run++) {
       KeyIndex index = indexes.get(run);
-      long last = range.hasEnd() ? index.lastBlockBelow(range.upper()) : -1;
-      found.addAll(result.blocks(keysOf(run), index.blockOf(range.lower()), last));
+      long[] blocks = index.numbers();
+      if (blocks.length > 0) {
+        long last = range.hasEnd() ? blocks[index.lastBlockBelow(range.upper())] : -1;
+        found.addAll(result.blocks(keysOf(run), blocks[index.blockOf(range.lower())], last));
+      }
     }
     return found;
   }
@@ -81,7 +97,7 @@ final class Runs {
     private static final int MAX_SAMPLE_BYTES = 256;
 
     private final Result.Writer output;
-    private final RunSizes sizes;
+    private final Shape shape;
     private final boolean numbered;
     private final int task;
     private final Summary summary = new Summary(new ArrayList<>(), new ArrayList<>());
@@ -89,10 +105,10 @@ final class Runs {
     /**
      * @param numbered whether the chunks hold {@link SortKeys#numbered} keys, and not names
      */
-    Writer(Result.Writer output, int task, RunSizes sizes, boolean numbered) {
+    Writer(Result.Writer output, int task, Shape shape, boolean numbered) {
       this.output = output;
       this.task = task;
-      this.sizes = sizes;
+      this.shape = shape;
       this.numbered = numbered;
     }
 
@@ -136,14 +152,22 @@ final class Runs {
       private int lastEnd;
       private int untilSample;
 
+      private int cell;
+
+      /** A key that shares more than this with the one before is in the same cell. */
+      private int sharedWithBound;
+
       Keys(int run, Chunk chunk, Packer packer, TaskThread thread) {
         int keys = chunk.names();
         text = chunk.text();
-        section = new Packer.Section(output, keysOf(run), sizes.oneMachine());
+        section = new Packer.Section(output, keysOf(run), shape.sizes.oneMachine());
         this.packer = packer;
         this.thread = thread;
-        blockBytes = sizes.blockBytes(keys);
-        stride = keys / sizes.samples() + 1;
+        blockBytes =
+            shape.cells.count() > 1
+                ? shape.sizes.blockBytesInCells()
+                : shape.sizes.blockBytes(keys);
+        stride = keys / shape.samples + 1;
         // Runs of like keys would otherwise all have their samples in the same places.
         untilSample = Math.floorMod(Stage.hash(task, run), stride);
       }
@@ -152,6 +176,9 @@ final class Runs {
       public void visit(int start, int end, int shared) {
         if (untilSample-- == 0) {
           sample(start, shared);
+        }
+        if (shared <= sharedWithBound) {
+          findCell(start, end);
         }
         if (count == starts.length) {
           grow();
@@ -178,6 +205,18 @@ final class Runs {
         }
       }
 
+      private void findCell(int start, int end) {
+        for (; cell + 1 < shape.cells.count(); cell++) {
+          byte[] bound = shape.cells.lowers().get(cell + 1);
+          if (Arrays.compareUnsigned(text, start, end, bound, 0, bound.length) < 0) {
+            sharedWithBound = Arrays.mismatch(text, start, end, bound, 0, bound.length);
+            return;
+          }
+          finish();
+        }
+        sharedWithBound = -1;
+      }
+
       private void sample(int start, int shared) {
         untilSample = stride - 1;
         // All names of one number must be in one bucket.
@@ -194,15 +233,15 @@ final class Runs {
 
       private void writeBlock(int keys) {
         thread.checkAborted();
-        index.add(blocks, text, starts[0], depths[0]);
+        long number = Block.keyIn(cell, blocks++);
+        index.add(number, text, starts[0], depths[0]);
         block.clear();
         for (int i = 0; i < keys; i++) {
           int shared = Cuts.shared(depths[i]);
           block.add(text, starts[i], ends[i], i == 0 ? 0 : shared);
           bytes -= 2 + ends[i] - starts[i] - shared;
         }
-        packer.write(block.bytes, blocks, blocks, section);
-        blocks++;
+        packer.write(block.bytes, number, number, section);
         count -= keys;
         for (int[] column : List.of(starts, ends, depths)) {
           System.arraycopy(column, keys, column, 0, count);

@@ -72,6 +72,11 @@ public final class LoneTask implements Task {
   }
 
   @Override
+  public List<Block> readCell(int stage, int cell) {
+    return input;
+  }
+
+  @Override
   public LocalFile temporaryFile() {
     return file;
   }

@@ -10,6 +10,9 @@ public final class Requests {
   /** Whether a step is being asked for a task, rather than for data. */
   public static boolean isForTask(Step step, byte[] request) {
     return step instanceof RunStep
-        && !(Wire.decode(Request.class, request) instanceof Request.Fetch);
+        && switch (Wire.decode(Request.class, request)) {
+          case Request.Fetch _, Request.Finished _ -> false;
+          case Request.Steal _, Request.BackUp _, Request.Cancel _ -> true;
+        };
   }
 }

@@ -1,5 +1,6 @@
 package tessera.graph.names;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
@@ -40,6 +41,24 @@ class BucketsTest {
   @Test
   void manyShortRunsGetFewBuckets() {
     assertThat(Buckets.cut(samples(16_000, 320), 4000, 16_000).buckets().count()).isBetween(6, 20);
+  }
+
+  @Test
+  void cellsStayAsTheyAreUnlessThePilotMissedTheirKeys() {
+    Buckets cells = Buckets.even(samples(6400, 1), 200);
+    assertThat(cells.count()).isBetween(190, 200);
+    assertThat(cells.refine(samples(20_000, 100)).buckets().lowers()).isEqualTo(cells.lowers());
+
+    List<Buckets.Sample> missed =
+        samples(20_000, 100).stream()
+            .map(
+                each ->
+                    new Buckets.Sample(
+                        ("org." + new String(each.key(), US_ASCII)).getBytes(US_ASCII), 100))
+            .toList();
+    Buckets.Weighed refined = cells.refine(missed);
+    assertThat(refined.buckets().lowers()).containsAll(cells.lowers());
+    assertThat(Arrays.stream(refined.keys()).max().orElseThrow()).isLessThan(17_000);
   }
 
   private List<Buckets.Sample> samples(int count, int weight) {

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
@@ -83,6 +84,7 @@ class NumberingTest {
   private long edgesLeft = Long.MAX_VALUE;
   private boolean stealing;
   private boolean byHost;
+  private boolean ownHosts;
   private EdgeOptions options = EdgeOptions.NONE;
 
   /** Where the input is, and its changes. */
@@ -102,8 +104,21 @@ class NumberingTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sorted", "shuffled", "one site", "one file", "hub"})
-  void namesThatExceedTheHeapGoThroughTheDiskAndSpreadEvenly(String shape) throws IOException {
+  @CsvSource({
+    "sorted, false",
+    "shuffled, false",
+    "one site, false",
+    "one file, false",
+    "hub, false",
+    "sorted, true",
+    "shuffled, true",
+    "one site, true",
+    "one file, true",
+    "hub, true"
+  })
+  void namesThatExceedTheHeapGoThroughTheDiskAndSpreadEvenly(String shape, boolean forwarded)
+      throws IOException {
+    ownHosts = forwarded;
     addCrawl(150_000);
     switch (shape) {
       case "shuffled" -> Collections.shuffle(edges, random);
@@ -125,6 +140,21 @@ class NumberingTest {
       assertThat((bucket + 1 < firstIds.length ? firstIds[bucket + 1] : names) - firstIds[bucket])
           .isLessThan(names / 12);
     }
+  }
+
+  @Test
+  void keysAtTheBoundsOfCellsAreNumberedOnce() throws IOException {
+    List<String> names = Names.awkward(3000, random);
+    for (int edge = 0; edge < 30_000; edge++) {
+      edges.add(new Edge(names.get(random.nextInt(3000)), names.get(random.nextInt(3000))));
+    }
+    write("edges", edges, 40);
+    ownHosts = true;
+    heapBytes = 1 << 20;
+    addWorkers(3);
+    epoch(Optional.empty());
+
+    assertThat(edgesRead()).as("with the pilot's").isGreaterThan(edges.size());
   }
 
   @ParameterizedTest
@@ -431,6 +461,7 @@ class NumberingTest {
     FakeSteps steps = FakeSteps.among(participants, owners, random);
     steps.heapBytes = heapBytes;
     steps.stealing = stealing;
+    steps.ownHosts = ownHosts;
     return steps;
   }
 

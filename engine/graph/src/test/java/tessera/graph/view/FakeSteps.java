@@ -35,6 +35,7 @@ public final class FakeSteps implements Steps {
 
   final List<GraphTable> workers;
   public long heapBytes = 1L << 32;
+  public boolean ownHosts;
   public long itemsLeft = Long.MAX_VALUE;
 
   /** The epoch also ends, in the middle of an item, after so many checks. */
@@ -73,8 +74,13 @@ public final class FakeSteps implements Steps {
 
   @Override
   public Placement placement() {
-    Placement.Machine machine = new Placement.Machine("host", THREADS, heapBytes);
-    return new Placement(owners, Collections.nCopies(participants.size(), machine));
+    return new Placement(
+        owners,
+        IntStream.range(0, participants.size())
+            .mapToObj(
+                worker ->
+                    new Placement.Machine(ownHosts ? "host" + worker : "host", THREADS, heapBytes))
+            .toList());
   }
 
   @Override
