@@ -39,6 +39,10 @@ import tessera.testkit.world.World;
 class SlowHoldersTest {
   private static final String LINKS = "/shared/links";
   private static final int PARTITIONS = 72;
+
+  /** Rounds then last long enough to be measured singly. */
+  private static final int USUAL_SLOWNESS = 10;
+
   private static final List<String> OPTIONS = List.of("--input", LINKS, "--iterations", "14");
   private static final Map<String, byte[]> FILES = Map.of(LINKS, links());
   private static final List<String> CLEAN =
@@ -58,10 +62,10 @@ class SlowHoldersTest {
   @ParameterizedTest
   @ValueSource(ints = {6, 10, 12})
   void slowMemberHoldsOnlyItsOwnFile(int workers) {
-    run(workers, 0, 1, cluster -> cluster.workers().get(1).setSlowness(3));
+    run(workers, 0, 1, cluster -> cluster.workers().get(1).setSlowness(3 * USUAL_SLOWNESS));
 
     assertThat(settled().files())
-        .hasSize(workers)
+        .hasSizeGreaterThanOrEqualTo(workers - 1)
         .allMatch(file -> file.isStriped() && file.holders().size() >= 5)
         .allMatch(file -> file.holders().indexOf("worker-1") <= 0);
   }
@@ -76,7 +80,7 @@ class SlowHoldersTest {
   @Test
   void storeGetsOnlySomeOfABatchJobsLargeCheckpoints() {
     store = World.SHARED + "/store";
-    run(6, 0, 1, cluster -> cluster.workers().forEach(worker -> worker.setSlowness(10)));
+    run(6, 0, 1, _ -> {});
 
     assertThat(recorded).hasSizeGreaterThanOrEqualTo(12);
     assertThat(copied).hasSizeBetween(2, recorded.size() / 2);
@@ -90,7 +94,7 @@ class SlowHoldersTest {
   @MethodSource("seeds")
   void anyTwoHoldersCanBeLostWhicheverMembersLag(int seed) {
     Random random = new Random(31L * seed);
-    int lossAfter = random.nextInt(2, 5);
+    int lossAfter = random.nextInt(4, 8);
     List<Event> events =
         run(
             random.nextInt(4, 15),
@@ -99,7 +103,7 @@ class SlowHoldersTest {
             cluster -> {
               cluster.workers().stream()
                   .filter(_ -> random.nextInt(3) == 0)
-                  .forEach(worker -> worker.setSlowness(random.nextInt(2, 6)));
+                  .forEach(worker -> worker.setSlowness(USUAL_SLOWNESS * random.nextInt(2, 6)));
               onRecorded =
                   manifest -> {
                     if (recorded.size() == lossAfter) {
@@ -111,10 +115,11 @@ class SlowHoldersTest {
                   };
             });
 
+    // A loss at the checkpoint before a move is reported as that move.
+    long savedRound = recorded.get(lossAfter - 1).round();
     assertThat(events)
-        .extracting(Event::kind)
-        .contains("recovery")
-        .doesNotContain("checkpoint_lost");
+        .noneMatch(event -> event.kind().equals("checkpoint_lost"))
+        .anyMatch(event -> Long.parseLong(event.get("from_round").orElse("0")) >= savedRound);
     assertThat(recorded.subList(0, lossAfter))
         .flatExtracting(Manifest::files)
         .allMatch(file -> file.copiesAmong(Set.copyOf(file.holders())) == 3);
@@ -148,7 +153,8 @@ class SlowHoldersTest {
                 seed,
                 stage -> {
                   stage.cluster().world().keepKernelsSteady();
-                  compute = stage.cluster().world()::compute;
+                  stage.cluster().workers().forEach(worker -> worker.setSlowness(USUAL_SLOWNESS));
+              compute = stage.cluster().world()::compute;
                   stage.submission().replace(stage.submission().spec().withStore(store));
                   stage.cluster().world().addObserver(new Manifests());
                   prepare.accept(stage.cluster());

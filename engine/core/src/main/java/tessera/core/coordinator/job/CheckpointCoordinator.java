@@ -8,13 +8,13 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.coordinator.checkpoint.CallQueue;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.coordinator.checkpoint.HeldReplies;
-import tessera.core.coordinator.checkpoint.Laggards;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.EventFields;
@@ -37,7 +37,6 @@ import tessera.protocol.Event.Field;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
-import tessera.protocol.Message.JobProgress;
 
 /**
  * Drives one job's {@link CheckpointState}: decides when to checkpoint, and writes the manifest to
@@ -49,6 +48,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private static final long OUTPUT_PATIENCE_NANOS = 3_000_000_000L;
 
   private static final int READ_PATIENCE_TICKS = 2 * Ticks.PER_SECOND;
+
+  /** Below this, going around a slow holder costs the others more than it saves. */
+  private static final double LAGGARD_SLOWNESS = 2;
 
   final CheckpointState state;
 
@@ -533,14 +535,16 @@ final class CheckpointCoordinator implements Dataset.Owner {
         new EpochMessage.Save(id, fork, rewrites, earlier, laggardsOf(epoch.barrier)));
   }
 
+  /**
+   * On a real network, receiving takes as much processor time as sending. So a slow holder delays
+   * others' files, its own, and the rounds. A serving job's files are small, and stay in their groups.
+   */
   private List<Integer> laggardsOf(Barrier barrier) {
-    if (metadata.job().serves()) {
-      return List.of();
-    }
-    List<Member> members = barrier.plan.members();
-    return Laggards.among(
-        barrier.plan.placement(),
-        rank -> barrier.progressOf(members.get(rank)).map(JobProgress::timings).orElse(List.of()));
+    List<Member> members = metadata.job().serves() ? List.of() : barrier.plan.members();
+    return IntStream.range(0, members.size())
+        .filter(rank -> experience.speeds.slownessOf(members.get(rank)).orElse(1.0) >= LAGGARD_SLOWNESS)
+        .boxed()
+        .toList();
   }
 
   /**
