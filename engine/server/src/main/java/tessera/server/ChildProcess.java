@@ -24,6 +24,7 @@ import tessera.protocol.Wire;
 import tessera.protocol.spi.Network;
 import tessera.protocol.spi.Scheduler;
 import tessera.server.child.ParentPipe;
+import tessera.server.warmup.IdleWarmup;
 
 /** A driver, an executor or a sidecar on real threads, sockets and disks. */
 public record ChildProcess(ParentPipe parent, LoopScheduler scheduler, Settings settings) {
@@ -124,7 +125,14 @@ public record ChildProcess(ParentPipe parent, LoopScheduler scheduler, Settings 
     ExecutorNode.Settings own =
         new ExecutorNode.Settings(
             settings.state.toString(), cluster.controllers(), Runtime.getRuntime().maxMemory());
-    scheduler.post(() -> new ExecutorNode(environment, parent, own).start());
+    IdleWarmup warmup = IdleWarmup.of(environment);
+    scheduler.post(
+        () -> {
+          ExecutorNode node = new ExecutorNode(environment, parent, own);
+          node.onEpoch(warmup::end);
+          node.start();
+          warmup.start();
+        });
   }
 
   /** With the real stores, and temporary files in the node's state directory. */

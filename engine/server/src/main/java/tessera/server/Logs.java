@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import tessera.core.process.LogFile;
 import tessera.server.child.ChildLog;
+import tessera.server.warmup.IdleWarmup;
 
 /** Where SLF4J's messages go. The property {@code tessera.log} is warn, info or debug. */
 final class Logs {
@@ -40,7 +41,9 @@ final class Logs {
 
   /** For a driver, an executor or a sidecar: to its node, and nowhere else. */
   static synchronized void toParent() {
-    sendOnlyTo(ChildLog.handler(), "info");
+    Handler parent = ChildLog.handler();
+    parent.setFilter(_ -> !IdleWarmup.ownsThread());
+    sendOnlyTo(parent, "info");
   }
 
   private static void sendOnlyTo(Handler handler, String level) {

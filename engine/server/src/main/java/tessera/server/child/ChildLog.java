@@ -43,6 +43,9 @@ public final class ChildLog {
     return new StreamHandler() {
       @Override
       public void publish(LogRecord entry) {
+        if (getFilter() != null && !getFilter().isLoggable(entry)) {
+          return;
+        }
         String stack =
             entry.getThrown() == null ? "" : "\n" + Failure.of(entry.getThrown()).stack();
         String text = (entry.getMessage() + stack).replace('\n', NEWLINE);

@@ -57,6 +57,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
   private final WatchedDisk disk;
   private @Nullable Job job;
   private long term;
+  private Runnable onEpoch = () -> {};
 
   public ExecutorNode(Environment environment, ParentChannel parent, Settings settings) {
     this.settings = settings;
@@ -67,6 +68,11 @@ public final class ExecutorNode implements ChildEndpoint.Role {
     disk = new WatchedDisk(environment.disk());
     this.environment = environment.withJars(_ -> jar.await()).withDisk(disk);
     store = new WorkerStore(environment, peers.requests, settings.stateDirectory());
+  }
+
+  /** Sets what runs just before each epoch begins here. */
+  public void onEpoch(Runnable action) {
+    onEpoch = action;
   }
 
   public void start() {
@@ -135,6 +141,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
           || Term.of(envelope.epoch()) < term) {
         return;
       }
+      onEpoch.run();
       jar.begin(plan, envelope.epoch(), self);
       current.begin(plan, envelope.epoch(), self);
     }
