@@ -154,7 +154,7 @@ class SlowHoldersTest {
                 stage -> {
                   stage.cluster().world().keepKernelsSteady();
                   stage.cluster().workers().forEach(worker -> worker.setSlowness(USUAL_SLOWNESS));
-              compute = stage.cluster().world()::compute;
+                  compute = stage.cluster().world()::compute;
                   stage.submission().replace(stage.submission().spec().withStore(store));
                   stage.cluster().world().addObserver(new Manifests());
                   prepare.accept(stage.cluster());

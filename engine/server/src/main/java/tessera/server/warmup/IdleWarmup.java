@@ -24,8 +24,11 @@ import tessera.protocol.spi.Scheduler;
 public final class IdleWarmup {
   private static final Logger LOG = LoggerFactory.getLogger(IdleWarmup.class);
 
-  /** Much less leaves many loops to be compiled again, and a second run settles what the first has. */
+  /**
+   * Much less leaves many loops to be compiled again, and a second run settles what the first has.
+   */
   private static final long LINKS = 5_000_000;
+
   private static final int RUNS = 2;
 
   /** Such a heap might not hold the job, and is often one of many on its machine. */
@@ -40,6 +43,9 @@ public final class IdleWarmup {
   private static final int MOST_SAMPLES_TO_RETURN = 40;
 
   private static final int MOST_ATTEMPTS = 3;
+
+  /** The job's event loop holds on to it for a moment. */
+  private static final Duration UNTIL_GARBAGE = Duration.ofSeconds(2);
 
   /** One attempt. */
   interface Work {
@@ -62,6 +68,7 @@ public final class IdleWarmup {
   private final Supplier<Work> work;
   private @Nullable Work running;
   private boolean over;
+  private boolean hasRealWork;
   private int samplesToWait = QUIET_SAMPLES;
   private int attempts;
 
@@ -96,6 +103,7 @@ public final class IdleWarmup {
 
   /** Gives the process over to real work, for good. */
   public void end() {
+    hasRealWork = true;
     over = true;
     giveWay();
   }
@@ -110,7 +118,8 @@ public final class IdleWarmup {
     if (over) {
       return;
     }
-    Usage now = new Usage(scheduler.nowNanos(), scheduler.idleProcessorNanos() + ownNanos.getAsLong());
+    Usage now =
+        new Usage(scheduler.nowNanos(), scheduler.idleProcessorNanos() + ownNanos.getAsLong());
     double spareCores = (double) (now.spareNanos - before.spareNanos) / (now.nanos - before.nanos);
     if (spareCores < cores / 2.0) {
       giveWay();
@@ -130,16 +139,26 @@ public final class IdleWarmup {
     attempts++;
     long startNanos = scheduler.nowNanos();
     running = work.get();
-    var _ = running.start().whenComplete((done, thrown) -> scheduler.post(() -> ended(done, thrown, startNanos)));
+    var _ =
+        running
+            .start()
+            .whenComplete((done, thrown) -> scheduler.post(() -> ended(done, thrown, startNanos)));
+  }
+
+  private void shrinkIfIdle() {
+    if (!hasRealWork) {
+      scheduler.shrinkHeap();
+    }
   }
 
   private void ended(@Nullable Boolean done, @Nullable Throwable thrown, long startNanos) {
     running = null;
     if (!over) {
-      scheduler.shrinkHeap();
+      scheduler.schedule(UNTIL_GARBAGE, this::shrinkIfIdle);
     }
     if (thrown != null) {
-      LOG.info("the warm-up has failed, so the first job will start more slowly: {}", thrown.toString());
+      LOG.info(
+          "the warm-up has failed, so the first job will start more slowly: {}", thrown.toString());
     } else if (Boolean.TRUE.equals(done)) {
       LOG.info("warmed up in {} ms", (scheduler.nowNanos() - startNanos) / 1_000_000);
     }

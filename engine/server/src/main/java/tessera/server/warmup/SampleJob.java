@@ -100,7 +100,9 @@ final class SampleJob implements IdleWarmup.Work {
   private void shutDown(CompletableFuture<Boolean> ended) {
     var _ =
         CompletableFuture.allOf(
-                launchers.stream().map(InProcessLauncher::close).toArray(CompletableFuture<?>[]::new))
+                launchers.stream()
+                    .map(InProcessLauncher::close)
+                    .toArray(CompletableFuture<?>[]::new))
             .whenComplete(
                 (_, _) -> {
                   scheduler.close();
@@ -128,7 +130,8 @@ final class SampleJob implements IdleWarmup.Work {
     }
     List<String> controllers = List.of(CONTROLLER);
     var settings =
-        new ControllerSettings("controller", 1, 0, "/controller", "", controllers, () -> "", "", "", "");
+        new ControllerSettings(
+            "controller", 1, 0, "/controller", "", controllers, () -> "", "", "", "");
     launchers.add(new InProcessLauncher(scheduler, this::startDriver));
     var controller =
         new ControllerNode(
@@ -154,7 +157,8 @@ final class SampleJob implements IdleWarmup.Work {
 
   private ChildEndpoint.Role startExecutor(String worker, ParentChannel parent) {
     var settings = new ExecutorNode.Settings("/" + worker, List.of(CONTROLLER), WORKER_HEAP_BYTES);
-    ExecutorNode executor = new ExecutorNode(at(worker + ":" + (2 + executors++)), parent, settings);
+    ExecutorNode executor =
+        new ExecutorNode(at(worker + ":" + (2 + executors++)), parent, settings);
     executor.start();
     return executor;
   }
@@ -181,7 +185,8 @@ final class SampleJob implements IdleWarmup.Work {
       List<String> arguments = List.of(options.split(" ", -1));
       ask(
           new Request.Submit(
-              new JobSpec(name(), run, "pagerank", new byte[0], arguments, "/", WORKERS, 3, "", 0, 0)));
+              new JobSpec(
+                  name(), run, "pagerank", new byte[0], arguments, "/", WORKERS, 3, "", 0, 0)));
     }
 
     private String name() {
@@ -190,7 +195,8 @@ final class SampleJob implements IdleWarmup.Work {
 
     private void ask(Request request) {
       asked = request;
-      leader.send(Frames.head(new Message.ClientRequest(++requests, request)), ByteBuffer.allocate(0));
+      leader.send(
+          Frames.head(new Message.ClientRequest(++requests, request)), ByteBuffer.allocate(0));
     }
 
     @Override

@@ -537,12 +537,14 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   /**
    * On a real network, receiving takes as much processor time as sending. So a slow holder delays
-   * others' files, its own, and the rounds. A serving job's files are small, and stay in their groups.
+   * others' files, its own, and the rounds. A serving job's files are small, and stay in their
+   * groups.
    */
   private List<Integer> laggardsOf(Barrier barrier) {
     List<Member> members = metadata.job().serves() ? List.of() : barrier.plan.members();
     return IntStream.range(0, members.size())
-        .filter(rank -> experience.speeds.slownessOf(members.get(rank)).orElse(1.0) >= LAGGARD_SLOWNESS)
+        .filter(
+            rank -> experience.speeds.slownessOf(members.get(rank)).orElse(1.0) >= LAGGARD_SLOWNESS)
         .boxed()
         .toList();
   }
