@@ -55,7 +55,9 @@ Users pay with options. Headerless CSV or TSV of plain words needs `--no-header`
 
 ## What is left
 
+Most of this [has since been ended](doubts-below-the-first-lines.md).
+
 Between spaces, an unusual header above words that are spelt like it is a link, as `a b` above `c d` must be. A source that starts with `#` below the first 32 KiB, or among URLs or numbers, is a comment, with a note.
 A header that `sort` has moved is a link below the first 128 records, or if its names are unusual: a search of every line would let one odd link fail a job.
-A second `0,1` under pandas' header is a link. Refusing it would refuse every frame that has a link from 0 to 1. `KnownInputBugsTest` shows these.
+A second `0,1` under pandas' header is a link. Refusing it would refuse every frame that has a link from 0 to 1.
 Joined targets are doubted only in text and CSV, and only if they are URLs. In a list of values, `ColumnChoice` still tells ids from values by names such as `page`.

@@ -1,10 +1,13 @@
 package tessera.graph.input;
 
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import tessera.api.ByteSlice;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.formats.edges.EdgeReader;
 import tessera.formats.urls.NormalUrls;
 import tessera.graph.GraphInput;
 
@@ -21,6 +24,13 @@ public record ListedIds(GraphInput graph, FileStore store) {
         ? split
         : split.withCsvOptionsOf(
             store.rules().isEarlier() ? links.withHeader(FileInput.Header.ABSENT) : links);
+  }
+
+  /** In the driver: the splits of a list, with that syntax and their dialects. */
+  public List<Split> bind(EdgeReader reader, FileInput list, List<Split> splits)
+      throws IOException {
+    List<Split> alike = splits.stream().map(this::withSyntax).toList();
+    return reader.bind(list, alike, EdgeReader.Columns.IDS, /* textIds= */ true);
   }
 
   /** The name that the graph has for a vertex which a user spells so, such as a host. */

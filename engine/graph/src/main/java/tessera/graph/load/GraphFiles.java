@@ -18,6 +18,7 @@ import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.RecordFiles;
 import tessera.graph.GraphInput;
 import tessera.graph.input.ChangeBatches;
+import tessera.graph.input.ListedIds;
 import tessera.graph.input.NameForm;
 import tessera.graph.input.OptionCheck;
 import tessera.graph.rows.StoredBlock;
@@ -177,9 +178,13 @@ public record GraphFiles(
                 redirects.get(),
                 splitUnlessEmpty(reader.ofLists(), redirects.get(), splitBytes))
             : List.of());
+    Optional<FileInput> removed = changes.removed().map(FileInput::of);
     inputs.add(
-        changes.removed().isPresent()
-            ? splitUnlessEmpty(reader.ofLists(), FileInput.of(changes.removed().get()), splitBytes)
+        removed.isPresent()
+            ? bind(
+                REMOVED,
+                removed.get(),
+                splitUnlessEmpty(reader.ofLists(), removed.get(), splitBytes))
             : List.of());
     List<ChangeBatches> batchesOfPaths = new ArrayList<>();
     for (String path : changes.paths()) {
@@ -213,6 +218,8 @@ public record GraphFiles(
     if (input == REDIRECTS) {
       return new EdgeFiles(new RecordFiles(store), graph.get().edgeOptions().ofRedirects())
           .bind(files, splits, Columns.LINKS, textIds);
+    } else if (input == REMOVED && textIds) {
+      return new ListedIds(graph.get(), store).bind(reader.ofLists(), files, splits);
     }
     Columns ofEdges = graph.get().weighted() ? Columns.WEIGHTED_LINKS : Columns.LINKS;
     return reader.bind(files, splits, columnsOf(input, ofEdges), textIds);

@@ -72,6 +72,15 @@ abstract class UnreadSplits implements KernelInput {
         task.input(), new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]));
   }
 
+  private List<Split> list(long splitBytes) throws IOException {
+    return bind(input, source.split(input, splitBytes));
+  }
+
+  /** In the driver: the splits with their dialects, if every reading has the same. */
+  List<Split> bind(FileInput files, List<Split> listed) throws IOException {
+    return listed;
+  }
+
   /** Throws if the files cannot be what was meant. */
   void check(List<Split> listed) {}
 
@@ -99,11 +108,10 @@ abstract class UnreadSplits implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     if (recorded.isPresent()) {
       Layout layout = Layout.decode(recorded.get().layout());
-      OwnedSplits.reload(
-          steps, bytes -> forEachReading(source.split(input, bytes)), layout, input.name());
+      OwnedSplits.reload(steps, bytes -> forEachReading(list(bytes)), layout, input.name());
       return recorded.get();
     }
-    Scan once = Scan.list(bytes -> List.of(source.split(input, bytes)), steps.placement());
+    Scan once = Scan.list(bytes -> List.of(list(bytes)), steps.placement());
     check(once.splits());
     Scan.Source all = _ -> forEachReading(once.splits());
     Scan scan =
