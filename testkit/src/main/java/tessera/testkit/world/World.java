@@ -104,7 +104,10 @@ public final class World implements AutoCloseable {
     task.compute(steady ? Math.min(nanos, 2 * latencies.kernel()) : nanos);
   }
 
-  /** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */
+  /** From a task: lets so much time pass on a machine of the usual speed. */
+public void compute(long nanos) { running().compute(nanos); }
+
+/** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */
   public void keepKernelsSteady() {
     steady = true;
   }

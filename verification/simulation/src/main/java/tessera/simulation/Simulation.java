@@ -1,4 +1,5 @@
 package tessera.simulation;
+import tessera.simulation.workload.LendingWorkload;
 
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -85,6 +86,9 @@ public final class Simulation {
 
   /** In the billion seeds from this one, workers repeat a kernel on rows, own values and state. */
   public static final long FIRST_REPEATING_SEED = 41_000_000_000L;
+
+/** In the billion seeds from this one, kernels that write output are often slow, and are lent. */
+public static final long FIRST_LENDING_SEED = 47_000_000_000L;
 
   /** In the billion seeds from this one, jobs send messages and build graphs. */
   public static final long FIRST_BUILDING_SEED = 55_000_000_000L;
@@ -183,7 +187,10 @@ public final class Simulation {
       kind = SLOW_MACHINE_KIND;
     } else if (firstSeedOfRange == FIRST_STEADY_SEED) {
       kind = STEADY_KIND;
-    }
+} else if (firstSeedOfRange == FIRST_LENDING_SEED) {
+// The other kinds take a slow kernel for a healthy machine that is wrongly blamed.
+kind = PAUSES_KIND + 1;
+}
     oneSlowMachine = kind == SLOW_MACHINE_KIND;
     steady = kind == STEADY_KIND;
     harmless = steady || kind == PAUSES_KIND;
@@ -354,7 +361,8 @@ public final class Simulation {
     if (firstSeedOfRange == FIRST_BUILDING_SEED || firstSeedOfRange == FIRST_LOST_BUILDING_SEED) {
       return ComparedWorkload.building(cluster, name);
     }
-    if (firstSeedOfRange == FIRST_REPEATING_SEED) {
+    if (firstSeedOfRange == FIRST_LENDING_SEED) { return LendingWorkload.random(cluster, name); }
+if (firstSeedOfRange == FIRST_REPEATING_SEED) {
       return ComparedWorkload.repeating(cluster, name);
     }
     if (firstSeedOfRange == FIRST_TEXT_ID_SEED) {

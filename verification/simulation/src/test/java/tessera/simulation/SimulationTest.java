@@ -97,7 +97,15 @@ public class SimulationTest {
   }
 
   @Test
-  void jobsThatBuildGraphsGiveTheSameOutputWhateverFails() {
+void oneRunOfEachPartOfAnOutputCountsWhateverFails() {
+  long first = Simulation.FIRST_LENDING_SEED;
+  Seeds seeds = Seeds.run(first, first + 199, 5);
+
+  assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+  assertThat(seeds.reached()).containsKeys("a borrower's part counted", "a borrower's part was stale", "event: recovery");
+}
+
+@Test void jobsThatBuildGraphsGiveTheSameOutputWhateverFails() {
     for (long first :
         List.of(Simulation.FIRST_BUILDING_SEED, Simulation.FIRST_LOST_BUILDING_SEED)) {
       Seeds seeds = Seeds.run(first, first + 39, 5);

@@ -303,7 +303,21 @@ class PlantedBugsTest {
               "",
               "CrashesLeaveResultsIdentical",
               Simulation.FIRST_REPEATING_SEED),
-          pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),
+          new PlantedBug(
+"a lender that accepts a borrower's run after its own has won",
+"core/kernel/loan/Lender",
+"if (!task.winFor(Winner.BORROWER)) {",
+"if (task.winFor(Winner.BORROWER) && task.isOpen()) {",
+"OneRunOfAPartCounts",
+Simulation.FIRST_LENDING_SEED),
+new PlantedBug(
+"an owner's run that changes a table after it has lost",
+"core/kernel/loan/Lender",
+"needsOwners = true; return winFor(Winner.OWNER);",
+"needsOwners = true; return winFor(Winner.OWNER) || begun;",
+"OneRunOfAPartCounts",
+Simulation.FIRST_LENDING_SEED),
+pauseCountsAsTime("NobodyIsEvicted", Simulation.FIRST_STEADY_SEED),
           pauseCountsAsTime("NobodyIsGivenUp", 1),
           new PlantedBug(
               "a finished job's checkpoint files kept",
