@@ -105,9 +105,11 @@ public final class World implements AutoCloseable {
   }
 
   /** From a task: lets so much time pass on a machine of the usual speed. */
-public void compute(long nanos) { running().compute(nanos); }
+  public void compute(long nanos) {
+    running().compute(nanos);
+  }
 
-/** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */
+  /** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */
   public void keepKernelsSteady() {
     steady = true;
   }

@@ -1,5 +1,4 @@
 package tessera.simulation;
-import tessera.simulation.workload.LendingWorkload;
 
 import static tessera.testkit.world.EventQueue.SECOND;
 
@@ -26,6 +25,7 @@ import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
 import tessera.simulation.workload.InstrumentedWorkload;
 import tessera.simulation.workload.LedgerWorkload;
+import tessera.simulation.workload.LendingWorkload;
 import tessera.simulation.workload.PublishingWorkload;
 import tessera.simulation.workload.Restorable;
 import tessera.simulation.workload.Workload;
@@ -87,8 +87,8 @@ public final class Simulation {
   /** In the billion seeds from this one, workers repeat a kernel on rows, own values and state. */
   public static final long FIRST_REPEATING_SEED = 41_000_000_000L;
 
-/** In the billion seeds from this one, kernels that write output are often slow, and are lent. */
-public static final long FIRST_LENDING_SEED = 47_000_000_000L;
+  /** In the billion seeds from this one, kernels that write output are often slow, and are lent. */
+  public static final long FIRST_LENDING_SEED = 47_000_000_000L;
 
   /** In the billion seeds from this one, jobs send messages and build graphs. */
   public static final long FIRST_BUILDING_SEED = 55_000_000_000L;
@@ -187,10 +187,10 @@ public static final long FIRST_LENDING_SEED = 47_000_000_000L;
       kind = SLOW_MACHINE_KIND;
     } else if (firstSeedOfRange == FIRST_STEADY_SEED) {
       kind = STEADY_KIND;
-} else if (firstSeedOfRange == FIRST_LENDING_SEED) {
-// The other kinds take a slow kernel for a healthy machine that is wrongly blamed.
-kind = PAUSES_KIND + 1;
-}
+    } else if (firstSeedOfRange == FIRST_LENDING_SEED) {
+      // The other kinds take a slow kernel for a healthy machine that is wrongly blamed.
+      kind = PAUSES_KIND + 1;
+    }
     oneSlowMachine = kind == SLOW_MACHINE_KIND;
     steady = kind == STEADY_KIND;
     harmless = steady || kind == PAUSES_KIND;
@@ -361,8 +361,10 @@ kind = PAUSES_KIND + 1;
     if (firstSeedOfRange == FIRST_BUILDING_SEED || firstSeedOfRange == FIRST_LOST_BUILDING_SEED) {
       return ComparedWorkload.building(cluster, name);
     }
-    if (firstSeedOfRange == FIRST_LENDING_SEED) { return LendingWorkload.random(cluster, name); }
-if (firstSeedOfRange == FIRST_REPEATING_SEED) {
+    if (firstSeedOfRange == FIRST_LENDING_SEED) {
+      return LendingWorkload.random(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_REPEATING_SEED) {
       return ComparedWorkload.repeating(cluster, name);
     }
     if (firstSeedOfRange == FIRST_TEXT_ID_SEED) {

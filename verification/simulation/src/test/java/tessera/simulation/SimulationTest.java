@@ -97,15 +97,18 @@ public class SimulationTest {
   }
 
   @Test
-void oneRunOfEachPartOfAnOutputCountsWhateverFails() {
-  long first = Simulation.FIRST_LENDING_SEED;
-  Seeds seeds = Seeds.run(first, first + 199, 5);
+  void oneRunOfEachPartOfAnOutputCountsWhateverFails() {
+    long first = Simulation.FIRST_LENDING_SEED;
+    Seeds seeds = Seeds.run(first, first + 199, 5);
 
-  assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
-  assertThat(seeds.reached()).containsKeys("a borrower's part counted", "a borrower's part was stale", "event: recovery");
-}
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            "a borrower's part counted", "a borrower's part was stale", "event: recovery");
+  }
 
-@Test void jobsThatBuildGraphsGiveTheSameOutputWhateverFails() {
+  @Test
+  void jobsThatBuildGraphsGiveTheSameOutputWhateverFails() {
     for (long first :
         List.of(Simulation.FIRST_BUILDING_SEED, Simulation.FIRST_LOST_BUILDING_SEED)) {
       Seeds seeds = Seeds.run(first, first + 39, 5);

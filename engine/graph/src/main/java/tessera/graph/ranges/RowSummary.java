@@ -150,6 +150,27 @@ public record RowSummary(
         .thinned(parts.stream().mapToInt(RowSummary::vertexShift).max().orElseThrow(), detail);
   }
 
+  /**
+   * If no rows could stay where they are, has the ranges follow something else that is cut by id.
+   * Names that lie with their owner never cross the network for an output.
+   *
+   * @param holders of each piece; negative if it has none
+   */
+  public RowSummary orElseNear(long[] firstIds, int[] holders) {
+    if (workers.stream().anyMatch(held -> held.firstSources.length > 0)) {
+      return this;
+    }
+    List<Held> all = new ArrayList<>(workers);
+    for (int piece = 0, last = -1; piece < holders.length; piece++) {
+      boolean empty = piece + 1 < holders.length && firstIds[piece + 1] == firstIds[piece];
+      if (holders[piece] >= 0 && holders[piece] != last && !empty) {
+        last = holders[piece];
+        all.add(new Held(last, 0, new long[0], new long[] {firstIds[piece]}));
+      }
+    }
+    return new RowSummary(all, least, most, edges, hasWeights, vertexShift, vertexSample);
+  }
+
   public boolean isEmpty() {
     return Long.compareUnsigned(least, most) > 0;
   }

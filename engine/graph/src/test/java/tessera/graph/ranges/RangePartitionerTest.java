@@ -80,6 +80,42 @@ class RangePartitionerTest {
     assertThat(cut(4, 8, split -> split / SPLITS_EACH, 1.05).shares[2]).isBetween(0.95, 1.05);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.1, 0.2", "0.35, 0.12", "0.7, 0.22"})
+  void scatteredRowsFollowTheirNamesWhoseHoldersDiffer(double spread, double mostMoved) {
+    int workers = 128;
+    int idsEach = 16;
+    int[] holders =
+        IntStream.range(0, workers)
+            .flatMap(
+                worker ->
+                    IntStream.generate(() -> worker)
+                        .limit(Math.round(32 * (1 + spread * random.nextDouble(-1, 1)))))
+            .toArray();
+    long[] firstIds = LongStream.range(0, holders.length).map(each -> each * idsEach).toArray();
+    long[] ids = LongStream.range(0, (long) holders.length * idsEach).toArray();
+    var rows =
+        new RowSummary(
+            List.of(new Held(0, 20, ids, new long[0])), 0, ids.length - 1, 0, false, 0, ids);
+    Placement placement =
+        new Placement(
+            IntStream.range(0, 16 * workers).map(p -> p / 16).toArray(),
+            Collections.nCopies(workers, new Placement.Machine("host", 1, 1L << 30)));
+
+    RangePartitioner.Cut cut =
+        RangePartitioner.cut(
+            rows.orElseNear(firstIds, holders), placement, speeds, 0, Optional.empty());
+
+    Ranges ranges = cut.partitioning().ranges();
+    long moved =
+        Arrays.stream(ids)
+            .filter(id -> placement.ownerOf(ranges.partitionOf(id)) != holders[(int) id / idsEach])
+            .count();
+    assertThat((double) moved / ids.length).isLessThan(mostMoved);
+    var sizes = Arrays.stream(cut.sizes()).summaryStatistics();
+    assertThat((double) sizes.getMax()).isLessThan(1.3 * sizes.getAverage());
+  }
+
   private Outcome cut(
       int workers, int partitionsEach, IntUnaryOperator readerOfSplit, double maxShare) {
     int ids = workers * SPLITS_EACH * IDS_PER_SPLIT;

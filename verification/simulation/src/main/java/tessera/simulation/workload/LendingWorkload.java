@@ -1,6 +1,4 @@
 package tessera.simulation.workload;
-import tessera.testkit.cluster.Lines;
-import tessera.testkit.cluster.Cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +11,8 @@ import java.util.TreeSet;
 import tessera.api.Job;
 import tessera.simulation.invariant.MergedExactlyOnce;
 import tessera.simulation.invariant.OneRunOfAPartCounts;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.Lines;
 import tessera.testkit.world.Disk;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;

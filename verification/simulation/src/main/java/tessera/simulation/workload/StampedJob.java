@@ -20,9 +20,9 @@ import tessera.graph.GraphInput;
 import tessera.testkit.world.World;
 
 /**
- * Writes a graph's vertices in a pass whose runs are often slow, so that many are lent or run twice.
- * No two runs are alike: each has a stamp, and some change tables or follow edges when they are
- * nearly done.
+ * Writes a graph's vertices in a pass whose runs are often slow, so that many are lent or run
+ * twice. No two runs are alike: each has a stamp, and some change tables or follow edges when they
+ * are nearly done.
  *
  * <p>A line has an id, its value and degree, the partition, the stamp, and what the run added to
  * tables for this vertex.
@@ -85,7 +85,10 @@ final class StampedJob implements Program {
     own.forEachVertex(
         vertex -> {
           partition.update(sum, stamp);
-          long added = hasEffect && vertex.index() == own.size() - 1 ? needOwner(partition, vertex, stamp) : 0;
+          long added =
+              hasEffect && vertex.index() == own.size() - 1
+                  ? needOwner(partition, vertex, stamp)
+                  : 0;
           own.ids()
               .write(partition.of(output), vertex.id())
               .add(vertex.get(values))
