@@ -73,6 +73,19 @@ class RecordsInStoreTest extends CountingCluster {
   }
 
   @Test
+  void jobWhoseRecordCouldNotBeStoredIsRefusedAndNeverRuns() {
+    serve();
+    world.shared().health().stallUnder(RECORDS, 1000 * SECOND);
+    world.eventQueue().runFor(5 * SECOND);
+
+    client.ask(new Request.Submit(counting(5).withStore(STORE)), replies::add);
+    world.eventQueue().runFor(200 * SECOND);
+
+    assertThat(replies).singleElement().asString().contains("gave up waiting for the store");
+    assertThat(((Reply.Listed) ask(new Request.ListJobs())).jobs()).hasSize(1);
+  }
+
+  @Test
   void cancellingFreesAStoreThatIsTooFullForItsRecord() {
     serve();
     var _ = world.shared().health().fill();

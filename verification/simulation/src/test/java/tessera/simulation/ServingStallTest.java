@@ -13,6 +13,7 @@ import tessera.api.ServedTable;
 import tessera.api.TableRequest;
 import tessera.protocol.Event;
 import tessera.protocol.Request;
+import tessera.testkit.world.World;
 
 /** What a serving job reports of the time for which its clients waited. */
 class ServingStallTest extends ServingCluster {
@@ -49,6 +50,33 @@ class ServingStallTest extends ServingCluster {
             .orElseThrow();
     assertThat(secondsOf(recovery, "seconds")).as("until rounds ran").isLessThan(stall - 2);
     assertThat(secondsOf(recovery, "lost_seconds")).isCloseTo(stall, within(1.0));
+  }
+
+  @Test
+  void lostSecondsIncludeTheWaitForTheFirstUpdateToBeSaved() {
+    String store = World.SHARED + "/store";
+    cluster.offer(
+        "job",
+        () ->
+            (tables, _) -> {
+              serveCounts(tables);
+              return Controller::serveForever;
+            });
+    submit(spec(List.of()).withStore(store));
+    call("job", new TableRequest.Update(1, 1, new TableRequest.NamedId("first")));
+    long killed = world.eventQueue().now();
+
+    cluster.workers().getFirst().kill();
+    world.shared().health().stallUnder(store, 7 * SECOND);
+    call("job", new TableRequest.Update(1, 1, new TableRequest.NamedId("later")));
+
+    double stall = (world.eventQueue().now() - killed) / (double) SECOND;
+    world.eventQueue().runFor(SECOND);
+    assertThat(watch("job").events())
+        .filteredOn(event -> event.kind().equals("recovery"))
+        .map(event -> secondsOf(event, "lost_seconds"))
+        .singleElement()
+        .satisfies(lost -> assertThat(lost).isGreaterThan(5).isCloseTo(stall, within(1.0)));
   }
 
   private static byte[] updateOf(long key) {

@@ -100,6 +100,34 @@ public class ThreeDisksTest extends ServingCluster {
   }
 
   @Test
+  void drainOfADeadWorkerCanBeRepeatedUnderAnyLeader() {
+    serve(spec(3));
+    worker(2).kill();
+    world.eventQueue().runFor(60 * SECOND);
+
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(ask(new Request.Drain("worker-2"))).isInstanceOf(Reply.Accepted.class);
+    }
+    restart();
+    assertThat(ask(new Request.Drain("worker-2"))).isInstanceOf(Reply.Accepted.class);
+    assertThat(ask(new Request.Drain("worker-3"))).isInstanceOf(Reply.Refused.class);
+  }
+
+  @Test
+  void jobThatWaitsForTheOnlyHolderReportsEachBadCopyOnce() {
+    serve(spec(3));
+    worker(2).kill();
+    replaceDisks(worker(0), worker(1));
+    world.eventQueue().runFor(120 * SECOND);
+
+    assertThat(watch("job").events())
+        .filteredOn(event -> event.kind().equals("bad_copy"))
+        .map(event -> List.of(event.get("file"), event.get("holder")))
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
   void drainOfASilentWorkerWaitsWhileItMayHaveAnOnlyCopy() {
     serve(spec(3));
     List<Machine> holders = List.copyOf(cluster.workers());

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,6 +21,7 @@ import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
 import tessera.core.spi.Launcher;
+import tessera.core.spi.RecordGate;
 import tessera.protocol.Failure;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
@@ -36,6 +38,9 @@ import tessera.protocol.Wire;
 final class Admissions {
   private static final int MAX_ABORTED = 50;
 
+  /** As long as a driver waits for a store that is away. */
+  private static final Duration STORE_PATIENCE = Duration.ofSeconds(150);
+
   /**
    * An admission that was cancelled or lost its driver. A new leader knows only of a cancel, from
    * {@link Submissions}.
@@ -45,21 +50,25 @@ final class Admissions {
   /**
    * Who wants a job admitted.
    *
+   * @param awaitsRecords whether the job is accepted only once the cluster's store has its record
    * @param request is made anew for each driver
    * @param onAdmitted must record the job with the changes that come with it
    */
   record Applicant(
+      boolean awaitsRecords,
       Supplier<DriverMessage.Admit> request,
       BiConsumer<DriverMessage.Admitted, Term.Changes> onAdmitted,
       Consumer<Failure> onRefused) {}
 
   private final Environment environment;
+  private final Term term;
   private final ProcessPool drivers;
   private final StorageCleanup cleanup;
   private final Map<String, Attempt> open = new LinkedHashMap<>();
   private final SequencedMap<String, Aborted> aborted = new LinkedHashMap<>();
 
-  Admissions(Environment environment, ProcessPool drivers, StorageCleanup cleanup) {
+  Admissions(Environment environment, Term term, ProcessPool drivers, StorageCleanup cleanup) {
+    this.term = term;
     this.cleanup = cleanup;
     this.environment = environment;
     this.drivers = drivers;
@@ -184,17 +193,43 @@ final class Admissions {
               Wire.encode(DriverMessage.ToDriver.class, new DriverMessage.ClaimRecorded());
           claim = Optional.of(cleanup.listClaim(staging, () -> asker.send(answer)));
         }
-        case DriverMessage.Admitted job -> {
-          open.remove(spec.name());
-          driver.release(true);
-          Term.Changes changes = new Term.Changes();
-          claim.ifPresent(pending -> pending.keep(changes));
-          applicant.onAdmitted.accept(job, changes);
-        }
+        case DriverMessage.Admitted job when applicant.awaitsRecords -> admitOnceStored(job);
+        case DriverMessage.Admitted job -> admit(job);
         case DriverMessage.Failed(Failure failure) -> refuse(failure);
         case DriverMessage.ToLeader other ->
             throw new IllegalStateException("not in an admission: " + other);
       }
+    }
+
+    /** A job that has been recorded runs, and can no longer be refused. */
+    private void admitOnceStored(DriverMessage.Admitted job) {
+      ProcessPool.Lease checker = driver;
+      BooleanSupplier waits = () -> equals(open.get(spec.name())) && checker.equals(driver);
+      waitingFor = "waiting for the store to have the cluster's records";
+      waitingSinceNanos = environment.scheduler().nowNanos();
+      Runnable giveUp =
+          () -> {
+            if (waits.getAsBoolean()) {
+              String why = waitingFor + ": " + term.gate().problem();
+              refuse(new Failure(Failure.Kind.ERROR, "gave up " + why, ""));
+            }
+          };
+      environment.scheduler().schedule(STORE_PATIENCE, giveUp);
+      term.await(
+          RecordGate.Need.STORED,
+          () -> {
+            if (waits.getAsBoolean()) {
+              admit(job);
+            }
+          });
+    }
+
+    private void admit(DriverMessage.Admitted job) {
+      open.remove(spec.name());
+      driver.release(true);
+      Term.Changes changes = new Term.Changes();
+      claim.ifPresent(pending -> pending.keep(changes));
+      applicant.onAdmitted.accept(job, changes);
     }
 
     void refuse(Failure failure) {

@@ -140,7 +140,7 @@ final class Drains {
       drainLost(name, client);
     } else if (worker.isEmpty()) {
       String message =
-          "no worker named %s is answering; status lists them. A dead one can be drained once, after it has been silent for 10 s (33 s if the leader has just started)";
+          "no worker named %s is answering; status lists them. A dead one can be drained once it has been silent for 10 s (33 s if the leader has just started)";
       client.accept(Reply.badInput(message.formatted(name)));
     } else if (!tryRelease(worker.get())) {
       client.accept(new Reply.Busy());

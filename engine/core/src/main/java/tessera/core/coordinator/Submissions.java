@@ -120,7 +120,7 @@ final class Submissions {
     termBeganNanos = environment.scheduler().nowNanos();
     this.jars = jars;
     this.onStarted = onStarted;
-    admissions = new Admissions(environment, drivers, jobs.storageCleanup);
+    admissions = new Admissions(environment, term, drivers, jobs.storageCleanup);
     this.environment = environment;
     this.term = term;
     this.store = store;
@@ -383,6 +383,7 @@ final class Submissions {
     admissions.admit(
         spec,
         new Admissions.Applicant(
+            awaitsRecords(spec),
             () -> DriverMessage.Admit.dryRun(spec),
             (_, _) -> {
               replaced.cancel();
@@ -468,7 +469,14 @@ final class Submissions {
             then.accept(admitted, changes);
           }
         };
-    admissions.admit(spec, new Admissions.Applicant(request, record, refuse));
+    admissions.admit(spec, new Admissions.Applicant(awaitsRecords(spec), request, record, refuse));
+  }
+
+  /** A job is resumed during an outage, and one that has another store is accepted. */
+  private boolean awaitsRecords(JobSpec spec) {
+    return !spec.store().isEmpty()
+        && spec.store().equals(term.gate().store())
+        && !wasRecorded(spec);
   }
 
   /**

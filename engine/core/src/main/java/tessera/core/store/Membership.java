@@ -41,8 +41,15 @@ public final class Membership {
    *
    * @param workers those that are present or away
    * @param copies the replication factor
+   * @param givenUp those that were drained while they were lost, and have not returned
    */
-  public record Recorded(List<String> workers, int copies, @Since(11) List<String> lost) {}
+  public record Recorded(
+      List<String> workers,
+      int copies,
+      @Since(11) List<String> lost,
+      @Since(11) List<String> givenUp) {}
+
+  private static final int MOST_GIVEN_UP = 100;
 
   /**
    * For how long each has been absent. Presence takes from that, and does not clear it, or a worker
@@ -52,6 +59,9 @@ public final class Membership {
 
   /** The latest last. No more are remembered than could matter to the factor. */
   private final SequencedSet<String> lost = new LinkedHashSet<>();
+
+  /** So that a drain can be repeated, as after its reply was lost. The latest last. */
+  private final SequencedSet<String> givenUp = new LinkedHashSet<>();
 
   private Set<String> present = Set.of();
   private boolean hearsAny;
@@ -67,6 +77,7 @@ public final class Membership {
     long grace = Math.max(0, REDIALLED_TICKS - Store.GRACE_TICKS - nowTick);
     recorded.workers.forEach(name -> absentTicks.put(name, -grace));
     lost.addAll(recorded.lost);
+    givenUp.addAll(recorded.givenUp);
     size = recorded.copies < ReplicaSet.COPIES ? recorded.copies : names();
     recentCopies = Math.clamp(absentTicks.size(), 1, recorded.copies);
     inheritedCopies = recentCopies;
@@ -79,12 +90,17 @@ public final class Membership {
     staying.forEach(name -> absentTicks.putIfAbsent(name, 0L));
     drained.forEach(absentTicks::remove);
     lost.removeIf(name -> present.contains(name) || drained.contains(name));
+    givenUp.removeIf(name -> present.contains(name) || drained.contains(name));
     count();
   }
 
   /** An operator has drained a worker that {@link #isLost}. */
   void remove(String worker) {
     lost.remove(worker);
+    givenUp.add(worker);
+    if (givenUp.size() > MOST_GIVEN_UP) {
+      givenUp.removeFirst();
+    }
     count();
     inheritedCopies = Math.min(inheritedCopies, copies());
   }
@@ -133,8 +149,9 @@ public final class Membership {
     return inheritedCopies;
   }
 
+  /** Whether it has long been silent, drained or not. */
   boolean isLost(String worker) {
-    return lost.contains(worker);
+    return lost.contains(worker) || givenUp.contains(worker);
   }
 
   /** Whether each worker that is not lost is present. */
@@ -161,6 +178,7 @@ public final class Membership {
   }
 
   Recorded toRecord() {
-    return new Recorded(List.copyOf(absentTicks.keySet()), copies(), List.copyOf(lost));
+    return new Recorded(
+        List.copyOf(absentTicks.keySet()), copies(), List.copyOf(lost), List.copyOf(givenUp));
   }
 }

@@ -195,6 +195,7 @@ public final class Store {
     return new Membership.Recorded(
         files.stream().flatMap(file -> file.holders().stream()).distinct().toList(),
         files.stream().mapToInt(file -> file.copiesWhere(_ -> true)).reduce(1, Math::max),
+        List.of(),
         List.of());
   }
 

@@ -54,7 +54,7 @@ class MembershipTest {
 
   @Test
   void restartedControllerWaitsUntilEveryWorkerCouldHaveDialledIt() {
-    membership.inherit(new Membership.Recorded(List.of("a", "b", "c"), 3, List.of()), 0);
+    membership.inherit(new Membership.Recorded(List.of("a", "b", "c"), 3, List.of(), List.of()), 0);
 
     assertThat(copiesAfter(32, "a")).isEqualTo(3);
     assertThat(copiesAfter(2, "a")).isEqualTo(1);

@@ -30,7 +30,8 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
   private final Map<Attempt, Asked> attempts = new HashMap<>();
   private final Set<Drain> confirmed = new LinkedHashSet<>();
 
-  private List<String> lost = List.of();
+  /** Those that the leader has recorded as drained while they were lost. */
+  private List<String> givenUp = List.of();
 
   private record Attempt(Machine operator, long id) {}
 
@@ -60,7 +61,9 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
       }
     } else if (message instanceof Message.ClientReply answer) {
       Asked asked = attempts.remove(new Attempt(to, answer.id()));
-      if (asked != null && answer.reply() instanceof Reply.Accepted) {
+      if (asked != null
+          && answer.reply() instanceof Reply.Accepted
+          && !givenUp.contains(asked.name)) {
         confirm(asked);
       }
     }
@@ -80,15 +83,8 @@ public final class DrainedMeansUnneeded extends Invariant implements Observer {
   @Override
   public void recorded(Machine leader, Map<String, byte[]> puts, Set<String> deletes) {
     if (puts.containsKey(Membership.KEY)) {
-      var next = Wire.decode(Membership.Recorded.class, puts.get(Membership.KEY));
-      attempts
-          .values()
-          .removeIf(
-              asked ->
-                  lost.contains(asked.name)
-                      && !next.lost().contains(asked.name)
-                      && !next.workers().contains(asked.name));
-      lost = next.lost();
+      givenUp = Wire.decode(Membership.Recorded.class, puts.get(Membership.KEY)).givenUp();
+      attempts.values().removeIf(asked -> givenUp.contains(asked.name));
     }
     check(puts);
   }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.core.metadata.JobMetadata;
@@ -56,6 +58,12 @@ public final class HeldReplies {
   private List<Held> held = new ArrayList<>();
   private long bytes;
   private long now;
+
+  /** Counts the updates that were admitted, and has the numbers of those without an answer. */
+  private long updates;
+
+  private final NavigableSet<Long> openUpdates = new TreeSet<>();
+  private long updatesBeforeRecovery;
   private boolean hasEnoughDisks = true;
 
   /** Why updates were last undone, and until when no more are taken. */
@@ -85,8 +93,19 @@ public final class HeldReplies {
     if (bytes > MAX_BYTES || (!onlyReads && isDelayed())) {
       client.accept(new Reply.Busy());
     } else {
-      queue.add(call, reply -> hold(Optional.of(call).filter(_ -> onlyReads), reply, client));
+      Optional<Request.Call> read = Optional.of(call).filter(_ -> onlyReads);
+      Consumer<Reply> answer = onlyReads ? client : counted(client);
+      queue.add(call, reply -> hold(read, reply, answer));
     }
+  }
+
+  private Consumer<Reply> counted(Consumer<Reply> client) {
+    long serial = ++updates;
+    openUpdates.add(serial);
+    return reply -> {
+      openUpdates.remove(serial);
+      client.accept(reply);
+    };
   }
 
   private void hold(Optional<Request.Call> read, Reply reply, Consumer<Reply> client) {
@@ -126,8 +145,17 @@ public final class HeldReplies {
     turnsAwayUntilTick = now + READS_ONLY_TICKS;
   }
 
-  /** Whether an update on top of the recorded checkpoint would wait for a repair under way. */
-  public boolean awaitsRepair() {
+  /** The job's tables have just been restored. */
+  public void noteRecovery() {
+    updatesBeforeRecovery = updates;
+  }
+
+  /** Whether an update that waited for that still waits, or a new one would wait for a repair. */
+  public boolean isStillRecovering() {
+    return openUpdates.floor(updatesBeforeRecovery) != null || awaitsRepair();
+  }
+
+  private boolean awaitsRepair() {
     return hasEnoughDisks
         && dataset.storeCopy().isEmpty()
         && dataset.recorded().filter(manifest -> !dataset.secure(manifest.id())).isPresent();

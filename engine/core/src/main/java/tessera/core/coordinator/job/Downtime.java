@@ -33,6 +33,9 @@ final class Downtime {
   private @Nullable Interruption interruption;
   private @Nullable Recovery unreported;
 
+  /** The events of the moves that have followed it. */
+  private final List<List<Field>> unreportedMoves = new ArrayList<>();
+
   /** For how long the cluster has had no leader since a term, until that has been counted. */
   private LongUnaryOperator leaderlessNanos;
 
@@ -100,7 +103,9 @@ final class Downtime {
     interruption = new Interruption(cause, true, sinceNanos);
   }
 
-  /** Rounds can run again. A move is reported now, and a fault by {@link #reportRecovery}. */
+  /**
+   * Rounds can run again. A fault is reported by {@link #reportRecovery}, and a move after that.
+   */
   void ended(String slowestWorker) {
     long leaderless = interruption == null ? 0 : countTimeWithoutALeader();
     metadata.events.forgetOutages();
@@ -113,13 +118,15 @@ final class Downtime {
       fields.add(Field.of("cause", interruption.cause));
       fields.add(Field.of("workers", metadata.owners.get().orElseThrow().members().size()));
       if (interruption.fault) {
+        reportRecovery();
         fields.add(Field.of("repeated_rounds", Math.max(0, roundReached() - round)));
         // A serving job may have been idle since its last round.
         long lost = metadata.job().serves() ? nanos : lostNanos(round);
         unreported =
             new Recovery(fields, slowestWorker, scheduler.nowNanos() - lost, scheduler.nowNanos());
       } else {
-        metadata.events.add("moved", EventFields.withSlowest(fields, slowestWorker));
+        unreportedMoves.add(EventFields.withSlowest(fields, slowestWorker));
+        reportMoves();
       }
     }
     interruption = null;
@@ -133,6 +140,14 @@ final class Downtime {
       fields.add(Field.seconds("lost_seconds", scheduler.nowNanos() - unreported.lostSinceNanos));
       metadata.events.record("recovery", EventFields.withSlowest(fields, unreported.slowestWorker));
       unreported = null;
+      reportMoves();
+    }
+  }
+
+  private void reportMoves() {
+    if (unreported == null) {
+      unreportedMoves.forEach(fields -> metadata.events.add("moved", fields));
+      unreportedMoves.clear();
     }
   }
 

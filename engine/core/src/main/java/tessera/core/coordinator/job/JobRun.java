@@ -1,7 +1,9 @@
 package tessera.core.coordinator.job;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
@@ -78,6 +80,9 @@ public final class JobRun implements Launcher.Listener {
   private final EpochFactory epochs;
   private final EpochMembers members;
   private final Attempts attempts;
+
+  /** Since the last restore that succeeded. Each further attempt finds the same. */
+  private final Set<SegmentSearch.BadCopy> reportedBad = new HashSet<>();
 
   private @Nullable Epoch epoch;
   private JobState state = JobState.WAITING;
@@ -247,7 +252,10 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void replaceEpoch(String cause, boolean fault) {
-    endEpoch();
+    if (fault) {
+      reportRecovery();
+    }
+    closeEpoch();
     downtime.began(cause, fault);
     state = JobState.RECOVERING;
     tryStartEpoch();
@@ -306,8 +314,12 @@ public final class JobRun implements Launcher.Listener {
 
   private void restored(RestorePlan.Result result, String slowestWorker) {
     for (SegmentSearch.BadCopy copy : result.bad()) {
-      metadata.events.add(
-          "bad_copy", Field.of("file", copy.file().fileName()), Field.of("holder", copy.holder()));
+      if (reportedBad.add(copy)) {
+        metadata.events.add(
+            "bad_copy",
+            Field.of("file", copy.file().fileName()),
+            Field.of("holder", copy.holder()));
+      }
     }
     if (!result.isWhole() && checkpoints.state.isRestoreOutdated()) {
       epochFailed("its checkpoint was re-replicated during the restore");
@@ -322,7 +334,9 @@ public final class JobRun implements Launcher.Listener {
     } else {
       if (downtime.isOn() && !downtime.isRebalancing()) {
         checkpoints.state.saveNextRound();
+        checkpoints.replies.noteRecovery();
       }
+      reportedBad.clear();
       attempts.epochRestored();
       downtime.ended(slowestWorker);
       reportRecoveryOnceAnswering();
@@ -331,11 +345,14 @@ public final class JobRun implements Launcher.Listener {
     }
   }
 
-  /** The time for which a repair holds up a serving job's updates is lost to the fault too. */
+  /**
+   * The time for which a repair or the first checkpoint holds up a serving job's updates is lost to
+   * the fault too.
+   */
   private void reportRecoveryOnceAnswering() {
     if (downtime.hasUnreportedRecovery()
         && (downtime.isReportOverdue()
-            || !(metadata.job().serves() && checkpoints.replies.awaitsRepair()))) {
+            || !(metadata.job().serves() && checkpoints.replies.isStillRecovering()))) {
       reportRecovery();
     }
   }
@@ -438,6 +455,7 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void checkpointRecorded() {
+    reportRecoveryOnceAnswering();
     if (epoch != null) {
       epoch.rebalancing.moveIfSaved(epoch.goesOn()).ifPresent(this::handle);
     } else {
@@ -446,9 +464,13 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void endEpoch() {
+    // Before the event that says why it ended.
+    reportRecovery();
+    closeEpoch();
+  }
+
+  private void closeEpoch() {
     if (epoch != null) {
-      // Before the event that says why it ended.
-      reportRecovery();
       health.takeFindings().forEach(this::announce);
       lastEpochsRound = epoch.round();
       attempts.noteProgress(epoch);
