@@ -66,6 +66,14 @@ public final class SimulatedLocalDisk implements LocalDisk {
     return maxHeapBytes;
   }
 
+  /** Machines differ, so that a partition may be restored with less memory than it had. */
+  @Override
+  public long tableHeapBytes(long heapBytes) {
+    return world.tableHeapBytes == Long.MAX_VALUE
+        ? LocalDisk.super.tableHeapBytes(heapBytes)
+        : world.tableHeapBytes << 2 * Math.floorMod(machine.id, 3);
+  }
+
   @Override
   public String location() {
     return "the state directory";
@@ -97,6 +105,11 @@ public final class SimulatedLocalDisk implements LocalDisk {
         } else if (firstRead == position) {
           reread.add(content);
         }
+      }
+
+      @Override
+      public void endWriting() {
+        world.reach("a sorted run was completed");
       }
 
       @Override

@@ -33,6 +33,7 @@ public final class World implements AutoCloseable {
   private Consumer<String> log = _ -> {};
   @Nullable SimulatedTask running;
   private boolean steady;
+  long tableHeapBytes = Long.MAX_VALUE;
 
   public World(SeededRandom random, Latencies latencies) {
     this.random = random;
@@ -112,6 +113,11 @@ public final class World implements AutoCloseable {
   /** Ends the rare kernels that take ten times as long, a run of which makes a real straggler. */
   public void keepKernelsSteady() {
     steady = true;
+  }
+
+  /** Makes hashed tables spill once they take this much on a worker, or a few times as much. */
+  public void limitTables(long bytes) {
+    tableHeapBytes = bytes;
   }
 
   /** From a task: the machine that it runs on. */

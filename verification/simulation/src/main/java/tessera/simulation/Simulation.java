@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import tessera.protocol.JobState;
 import tessera.protocol.Request;
 import tessera.simulation.fault.Fault;
@@ -28,6 +29,7 @@ import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.workload.LendingWorkload;
 import tessera.simulation.workload.PublishingWorkload;
 import tessera.simulation.workload.Restorable;
+import tessera.simulation.workload.SpillingWorkload;
 import tessera.simulation.workload.Workload;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
@@ -105,8 +107,18 @@ public final class Simulation {
   /** In the billion seeds from this one, busy serving jobs meet {@link Fault#absentWorkers}. */
   public static final long FIRST_ABSENT_WORKER_SEED = 76_000_000_000L;
 
+  /** In the billion seeds from this one, hashed tables have so little memory that they spill. */
+  public static final long FIRST_SPILLING_SEED = 780_000_000_000L;
+
+  /**
+   * The same, and half of the faults are {@link Fault#lostCopies} or {@link Fault#failingDisks}.
+   */
+  public static final long FIRST_LOST_SPILLING_SEED = 781_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
+          FIRST_LOST_SPILLING_SEED,
+          Stream.concat(Fault.lostCopies().stream(), Fault.failingDisks().stream()).toList(),
           FIRST_ABSENT_WORKER_SEED,
           Fault.absentWorkers(),
           FIRST_RETURNING_FILES_SEED,
@@ -198,6 +210,9 @@ public final class Simulation {
         steady ? ClusterShape.random(random).withEqualWorkers() : ClusterShape.random(random);
     if (firstSeedOfRange == FIRST_ABSENT_WORKER_SEED) {
       shape = shape.withWorkers(random.oneIn(2) ? 3 : random.between(4, 5));
+    }
+    if (spills()) {
+      world.limitTables(random.span(256, 256 << 10));
     }
     world.log(shape + " " + world.latencies());
     cluster = new Cluster(world, shape);
@@ -326,8 +341,16 @@ public final class Simulation {
     world.eventQueue().runFor(0);
   }
 
+  private boolean spills() {
+    return firstSeedOfRange == FIRST_SPILLING_SEED || firstSeedOfRange == FIRST_LOST_SPILLING_SEED;
+  }
+
   private Workload anyWorkload(String name) {
-    if (firstSeedOfRange == FIRST_BACKUP_SEED) {
+    if (spills() && random.oneIn(2)) {
+      return SpillingWorkload.random(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_BACKUP_SEED
+        || (firstSeedOfRange == FIRST_SPILLING_SEED && random.oneIn(4))) {
       Restorable workload =
           random.oneIn(3)
               ? new PublishingWorkload(cluster, name)

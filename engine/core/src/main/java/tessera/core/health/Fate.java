@@ -143,13 +143,16 @@ public final class Fate {
     return mayRetry ? retry(Remedy.WAIT_FOR_STORAGE) : FAIL;
   }
 
-  /** That wait has its own limit, and counts towards no other. */
+  /**
+   * That wait has its own limit, and counts towards no other. A disk that takes no restored data
+   * says nothing of the checkpoint, which must not be given up for it.
+   */
   private static boolean awaitsCheckpoint(Faults faults) {
     Fault fault = faults.first();
     return faults.restoring()
         && (fault instanceof Fault.Outage
             || fault instanceof Fault.Refused
-            || fault instanceof Fault.OfDisk);
+            || fault.equals(new Fault.OfDisk(/* writing= */ false)));
   }
 
   private static boolean endedAlike(Attempt attempt, Fault fault) {

@@ -167,22 +167,76 @@ public final class LocalFile implements AutoCloseable {
 
   private void write(Block<?> block, ArraySlice source, long ofElements) {
     owner.willWrite(source.byteSize());
+    CRC32C stored = new CRC32C();
+    block.position = write(source, stored::update);
+    block.checksum = checksum(ofElements, stored);
+  }
+
+  /** Returns the position. The visitor sees the bytes as they are stored. */
+  private long write(ArraySlice source, Consumer<ByteBuffer> stored) {
     ByteBuffer buffer = takeBuffer();
     try {
       long position = reserveDisk(source.byteSize());
-      CRC32C stored = new CRC32C();
       for (long done = 0; done < source.byteSize(); done += TRANSFER_BYTES) {
         int bytes = (int) Math.min(TRANSFER_BYTES, source.byteSize() - done);
         source.copyTo(done, buffer.clear().limit(bytes));
-        stored.update(buffer);
+        stored.accept(buffer);
         openFile().write(position + done, buffer.rewind());
       }
-      block.position = position;
-      block.checksum = checksum(ofElements, stored);
+      return position;
     } catch (IOException e) {
       throw owner.failed("write", e);
     } finally {
       TRANSFER_BUFFERS.add(buffer);
+    }
+  }
+
+  private void read(long position, ArraySlice target, Consumer<ByteBuffer> found) {
+    ByteBuffer buffer = takeBuffer();
+    try {
+      for (long done = 0; done < target.byteSize(); done += TRANSFER_BYTES) {
+        int bytes = (int) Math.min(TRANSFER_BYTES, target.byteSize() - done);
+        openFile().read(position + done, buffer.clear().limit(bytes));
+        if (buffer.hasRemaining()) {
+          throw new IOException("it has been cut short; check that disk");
+        }
+        target.copyFrom(done, buffer.rewind());
+        found.accept(buffer);
+      }
+    } catch (IOException e) {
+      throw owner.failed("read", e);
+    } finally {
+      TRANSFER_BUFFERS.add(buffer);
+    }
+  }
+
+  /**
+   * Appends the front of an array to the disk, as no block, and returns its position. That is for a
+   * caller that has checksums of its own, and that looks at the free space itself.
+   */
+  public long appendUnchecked(byte[] bytes, int length) {
+    return write(new ArraySlice(bytes, 0, length), _ -> {});
+  }
+
+  /** Reads such bytes into the front of an array. */
+  public void readUnchecked(long position, byte[] into, int length) {
+    read(position, new ArraySlice(into, 0, length), _ -> {});
+  }
+
+  /** What to throw when bytes do not match their checksum. */
+  public DiskException damaged() {
+    return owner.failed(
+        "read", new IOException("a block does not match its checksum; check that disk"));
+  }
+
+  /** See {@link LocalDisk.File#endWriting}. No append may be under way. */
+  public void endWriting() {
+    try {
+      if (file instanceof LocalDisk.File open) {
+        open.endWriting();
+      }
+    } catch (IOException e) {
+      throw owner.failed("write", e);
     }
   }
 
@@ -304,25 +358,10 @@ public final class LocalFile implements AutoCloseable {
         }
         return;
       }
-      ByteBuffer buffer = takeBuffer();
-      try {
-        CRC32C found = new CRC32C();
-        for (long done = 0; done < target.byteSize(); done += TRANSFER_BYTES) {
-          int bytes = (int) Math.min(TRANSFER_BYTES, target.byteSize() - done);
-          openFile().read(position + done, buffer.clear().limit(bytes));
-          if (buffer.hasRemaining()) {
-            throw new IOException("it has been cut short; check that disk");
-          }
-          target.copyFrom(done, buffer.rewind());
-          found.update(buffer);
-        }
-        if (checksum(target.checksum(), found) != checksum) {
-          throw new IOException("a block does not match its checksum; check that disk");
-        }
-      } catch (IOException e) {
-        throw owner.failed("read", e);
-      } finally {
-        TRANSFER_BUFFERS.add(buffer);
+      CRC32C found = new CRC32C();
+      LocalFile.this.read(position, target, found::update);
+      if (checksum(target.checksum(), found) != checksum) {
+        throw damaged();
       }
     }
   }

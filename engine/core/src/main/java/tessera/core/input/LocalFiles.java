@@ -16,9 +16,9 @@ import tessera.core.spi.LocalDisk;
 /**
  * One job's {@link LocalFile}s on one worker. Safe for any thread.
  *
- * <p>Everything in them can be built again from the job's input. So once one of them has failed,
- * none is repaired: the epoch ends with a storage failure, the worker drops its input tables, and
- * the next epoch loads them as it would for a new executor.
+ * <p>Everything in them can be built again from the job's input or checkpoint. So once one of them
+ * has failed, none is repaired: the epoch ends with a storage failure, the worker drops its input
+ * tables, and the next epoch loads them as it would for a new executor.
  */
 public final class LocalFiles implements AutoCloseable {
   /** Left free on the disk, for checkpoints and logs. */
@@ -121,6 +121,11 @@ public final class LocalFiles implements AutoCloseable {
     return List.copyOf(open).stream().mapToLong(LocalFile::heapBytes).sum();
   }
 
+  /** See {@link LocalDisk#tableHeapBytes}. */
+  public long tableHeapBytes(long heapBytes) {
+    return disk.tableHeapBytes(heapBytes);
+  }
+
   /** How much more can be written. */
   public long freeBytes() {
     return Math.max(0, disk.freeBytes() - RESERVED_BYTES);
@@ -128,13 +133,18 @@ public final class LocalFiles implements AutoCloseable {
 
   /** Throws, as a write to a full disk would, unless so many more bytes can be written. */
   public void requireRoom(long bytes) {
+    requireRoom(bytes, "the input needs at least " + Math.ceilDiv(bytes, 1 << 20) + " more");
+  }
+
+  /** The same, with a clause that says what needs how much. */
+  public void requireRoom(long bytes, String need) {
     long free = disk.freeBytes();
     if (bytes > 0 && bytes > free - RESERVED_BYTES) {
       throw failed(
           "write",
           new IOException(
-              "its disk is too full: %d MiB are free, of which %d are kept for checkpoints, and the input needs at least %d more; free some space or add workers"
-                  .formatted(free >> 20, RESERVED_BYTES >> 20, Math.ceilDiv(bytes, 1 << 20))));
+              "its disk is too full: %d MiB are free, of which %d are kept for checkpoints, and %s; free some space or add workers"
+                  .formatted(free >> 20, RESERVED_BYTES >> 20, need)));
     }
   }
 

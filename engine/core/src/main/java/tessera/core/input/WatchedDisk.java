@@ -75,6 +75,16 @@ public final class WatchedDisk implements LocalDisk {
       }
 
       @Override
+      public void endWriting() throws IOException {
+        open.incrementAndGet();
+        try {
+          file.endWriting();
+        } finally {
+          returned();
+        }
+      }
+
+      @Override
       public void yieldCache() {
         file.yieldCache();
       }
@@ -104,6 +114,11 @@ public final class WatchedDisk implements LocalDisk {
   @Override
   public long maxHeapBytes() {
     return disk.maxHeapBytes();
+  }
+
+  @Override
+  public long tableHeapBytes(long heapBytes) {
+    return disk.tableHeapBytes(heapBytes);
   }
 
   @Override

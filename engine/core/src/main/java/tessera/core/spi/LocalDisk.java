@@ -26,6 +26,14 @@ public interface LocalDisk {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * How much of a heap hashed tables may take before they use the disk. The rest is for messages,
+   * the threads' buffers of updates, and the collector. The simulator lowers it.
+   */
+  default long tableHeapBytes(long heapBytes) {
+    return Math.clamp(heapBytes / 6 * 5 - (160 << 20), heapBytes / 3, heapBytes / 4 * 3);
+  }
+
   /** The directory, for messages. */
   String location();
 
@@ -41,6 +49,9 @@ public interface LocalDisk {
      * Says that what it holds will seldom be read, so other files may have its share of the cache.
      */
     default void yieldCache() {}
+
+    /** Says that nothing more will be written, so that no memory is kept for that. */
+    default void endWriting() throws IOException {}
 
     /** Says that these bytes are about to be read in small pieces, in their order. */
     default void readAhead(long position, int length) throws IOException {}

@@ -13,7 +13,8 @@ import java.util.Optional;
  * before it left, and adds one. Each is saved before the next is taken, or else the epoch ends.
  *
  * @param lasting whether the next epoch continues the chain, whose segments can then be rewritten
- * @param rewrites the position of the segment that this replaces, if it is such a rewrite
+ * @param rewrites the position of the segment that this replaces, if it is such a rewrite. If it
+ *     writes nothing, that segment is removed
  * @param dropsOldest how many of the chain's oldest segments are no longer needed; more than it has
  *     means all
  * @param dropsNewest how many of the chain's newest segments this one replaces

@@ -294,7 +294,9 @@ public record Manifest(
     int to = Math.max(from, before.size() - change.dropsNewest());
     List<Segment> segments = new ArrayList<>(before.subList(from, to));
     Segment added = new Segment(file, change.offset(), change.bytes(), change.crc());
-    if (change.rewrites().isPresent()) {
+    if (change.rewrites().isPresent() && change.bytes() == 0) {
+      segments.remove((int) change.rewrites().get());
+    } else if (change.rewrites().isPresent()) {
       segments.set(change.rewrites().get(), added);
     } else if (change.bytes() > 0) {
       segments.add(added);

@@ -45,7 +45,10 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
         worker,
         partition ->
             kept.take(
-                table.index(), partition, _ -> true, () -> new ObjectPartition<>(table, share)));
+                table.index(),
+                partition,
+                _ -> true,
+                () -> new ObjectPartition<>(table, share, kept.memory())));
     declared = table;
     placedByEncoding =
         table.placement() instanceof KeyHash<K>(Codec<K> codec)

@@ -9,6 +9,7 @@ import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tessera.core.input.LocalFiles;
+import tessera.core.table.log.TableMemory;
 import tessera.core.table.partition.TablePartition;
 
 /**
@@ -23,6 +24,7 @@ public final class KeptTables {
 
   private final boolean undoable;
   private final Optional<LocalFiles> files;
+  private final TableMemory memory;
   private final Map<Key, TablePartition> partitions = new LinkedHashMap<>();
   private final Set<Key> empty = new HashSet<>();
 
@@ -38,9 +40,10 @@ public final class KeptTables {
   public KeptTables(boolean undoable, Optional<LocalFiles> files) {
     this.undoable = undoable;
     this.files = files;
+    memory = new TableMemory(files, /* serves= */ undoable);
   }
 
-  /** For a job that has no mailboxes. */
+  /** For a job that has no mailboxes, and whose tables never spill. */
   public KeptTables(boolean undoable) {
     this(undoable, Optional.empty());
   }
@@ -48,6 +51,10 @@ public final class KeptTables {
   /** Where partitions keep what does not fit in memory. */
   LocalFiles files() {
     return files.orElseThrow();
+  }
+
+  TableMemory memory() {
+    return memory;
   }
 
   /** An epoch begins from a checkpoint, or from none if its id is 0. Frees what is of no use. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.api.Table;
 import tessera.core.table.dense.DensePartition;
+import tessera.core.table.log.HashedPartition;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.LongMap;
 import tessera.core.table.primitive.Merger;
@@ -36,7 +37,9 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
 
   private final AtomicReference<long[]> spareBatch = new AtomicReference<>(NONE);
 
-  /** By partition, and guarded by it: the greatest value that this round has put at each key. */
+  /**
+   * By dense partition, and guarded by it: the greatest value that this round has put at each key.
+   */
   private final @Nullable LongMap[] puts;
 
   /** What a kernel has put in its own dense partition: values by key index, and which of them. */
@@ -189,6 +192,10 @@ public final class NumberTable extends OwnedTable<NumberPartition> {
   }
 
   private void put(int partition, long[] entries, int count) {
+    if (partition(partition) instanceof HashedPartition hashed) {
+      hashed.put(entries, count);
+      return;
+    }
     LongMap greatest = puts[partition];
     if (greatest == null) {
       greatest = new LongMap(LongMap.Use.PUTTING, width);

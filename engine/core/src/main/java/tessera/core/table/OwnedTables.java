@@ -49,6 +49,9 @@ public final class OwnedTables {
     this.placement = placement;
     this.worker = worker;
     this.ranges = ranges;
+    kept.memory()
+        .resize(
+            placement.machines().get(worker).heapBytes(), placement.partitionsOf(worker).length);
     tables = declared.stream().<OwnedTable<?>>map(this::hold).toList();
     sharedReads =
         new SharedReads(
@@ -113,7 +116,7 @@ public final class OwnedTables {
               table.index(),
               partition,
               _ -> true,
-              () -> new HashedPartition(merger, width, table.lifetime(), heapShare));
+              () -> new HashedPartition(merger, width, table.lifetime(), heapShare, kept.memory()));
         };
     return new NumberTable(table, format, partitionerOf(table.keys()), placement, worker, make);
   }

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -22,6 +23,7 @@ import tessera.api.Merge;
 import tessera.core.step.Snapshot;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.log.HashedPartition;
+import tessera.core.table.log.TableMemory;
 import tessera.core.table.partition.NumberPartition;
 import tessera.core.table.primitive.Merger;
 import tessera.protocol.WireException;
@@ -44,7 +46,8 @@ class ChainTest {
   }
 
   private static NumberPartition hashed() {
-    return new HashedPartition(SUM, 1, Lifetime.JOB, 1 << 20);
+    return new HashedPartition(
+        SUM, 1, Lifetime.JOB, 1 << 20, new TableMemory(Optional.empty(), false));
   }
 
   private static NumberPartition dense(int pages, Lifetime lifetime) {

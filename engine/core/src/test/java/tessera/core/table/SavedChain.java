@@ -17,7 +17,9 @@ public final class SavedChain {
     snapshot.unpin().run();
     segments.subList(0, Math.min(snapshot.dropsOldest(), segments.size())).clear();
     segments.subList(segments.size() - snapshot.dropsNewest(), segments.size()).clear();
-    if (snapshot.rewrites().isPresent()) {
+    if (snapshot.rewrites().isPresent() && segment.length == 0) {
+      segments.remove((int) snapshot.rewrites().get());
+    } else if (snapshot.rewrites().isPresent()) {
       segments.set(snapshot.rewrites().get(), segment);
     } else if (segment.length > 0) {
       segments.add(segment);

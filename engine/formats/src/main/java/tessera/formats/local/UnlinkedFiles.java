@@ -236,6 +236,18 @@ public final class UnlinkedFiles implements LocalDisk {
       return window;
     }
 
+    /** What has been written has no gaps, so each partial block is filled from its start. */
+    @Override
+    public synchronized void endWriting() throws IOException {
+      for (int block : List.copyOf(partialBlocks.keySet())) {
+        PartialBlock partial = Objects.requireNonNull(partialBlocks.get(block));
+        writeCached((long) block * BLOCK_BYTES, partial.bytes.slice(0, partial.filled));
+        cachedBlocks.set(block);
+        partialBlocks.remove(block);
+        DirectWriter.returnBuffer(partial.bytes);
+      }
+    }
+
     @Override
     public synchronized void yieldCache() {
       cacheRoom.release(permits);

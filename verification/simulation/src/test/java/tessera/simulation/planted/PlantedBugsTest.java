@@ -88,6 +88,20 @@ class PlantedBugsTest {
               "var all = new tessera.core.table.primitive.LongList(); updates.drain((e, n) -> Arrays.stream(e, 0, n * (1 + width)).forEach(all::add)); updates.mergeAll(all.toArray(), all.size() / (1 + width)); boolean pending = false; for (int i = 0; i < all.size(); i += 1 + width) pending |= all.get(i) == key; return frozen.find(key) != LogIndex.ABSENT || pending;",
               "ReadsSeeTheLastBarrier"),
           new PlantedBug(
+              "a merge that drops tombstones above older runs",
+              "core/table/log/Runs",
+              "inputs.getFirst().equals(complete.getFirst());",
+              "true;",
+              "VisitsSeeEachEntryOnce",
+              Simulation.FIRST_SPILLING_SEED),
+          new PlantedBug(
+              "a restore that forgets which run has the last round's changes",
+              "core/table/log/LogPartition",
+              "summary.changesAreNewestRun() ? runs.newest() : null;",
+              "null;",
+              "VisitsSeeEachEntryOnce",
+              Simulation.FIRST_SPILLING_SEED),
+          new PlantedBug(
               "a checkpoint recorded before the fsync",
               "core/checkpoint/UploadChannel",
               "unanswered.incrementAndGet();",

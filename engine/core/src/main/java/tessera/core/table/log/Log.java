@@ -10,7 +10,10 @@ import java.util.concurrent.atomic.AtomicInteger;
  */
 final class Log {
   private static final int OFFSET_BITS = 18;
-  private static final int SLAB_BYTES = 1 << OFFSET_BITS;
+
+  /** With their headers, four fill one of the collector's smallest regions. */
+  private static final int SLAB_BYTES = (1 << OFFSET_BITS) - 64;
+
   private static final int FIRST_SLAB_BYTES = 128;
   private static final int SPARES_WHILE_CLEANING = 2;
   private static final byte[] NO_SLAB = {};
@@ -26,6 +29,10 @@ final class Log {
   private long head;
   private long recordBytes;
   private long slabBytes;
+
+  // Of the latest snapshot: the addresses that it has pinned, and the slabs that only it still has.
+  private long pinnedTo;
+  private long droppedBytes;
 
   long tail() {
     return tail;
@@ -44,12 +51,21 @@ final class Log {
     return slabBytes;
   }
 
+  boolean isPinned() {
+    return pins.get() > 0;
+  }
+
+  /** What it has dropped, and a snapshot that is being written still keeps in memory. */
+  long pinnedBytes() {
+    return isPinned() ? droppedBytes : 0;
+  }
+
   byte[] slab(long address) {
     return slabs[ring(address)];
   }
 
   static int offset(long address) {
-    return (int) address & (SLAB_BYTES - 1);
+    return (int) address & ((1 << OFFSET_BITS) - 1);
   }
 
   /** The first record's address from this one on, or the head. */
@@ -114,6 +130,7 @@ final class Log {
       byte[] slab = slab(tail);
       slabs[ring(tail)] = NO_SLAB;
       slabBytes -= slab.length;
+      droppedBytes += tail < pinnedTo ? slab.length : 0;
       // A pinned slab that was filled again would give a torn segment with a good checksum.
       if (pins.get() == 0 && spares.size() < maxSpares && slab.length <= SLAB_BYTES) {
         spares.add(slab);
@@ -125,6 +142,8 @@ final class Log {
   /** The records between two addresses, to be read on another thread until {@link #unpin}. */
   Log pin(long from, long to) {
     pins.incrementAndGet();
+    pinnedTo = to;
+    droppedBytes = 0;
     Log pinned = new Log();
     pinned.tail = from;
     pinned.head = to;

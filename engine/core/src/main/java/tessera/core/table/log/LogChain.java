@@ -1,20 +1,15 @@
 package tessera.core.table.log;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import tessera.core.table.partition.Segment;
-import tessera.core.table.primitive.LongList;
 
 /**
  * The saved form of a {@link LogMap}: each segment is a range of its log. A segment goes when the
- * log's tail has passed it, and a run of small recent ones is written again as one. If that still
- * leaves too many, as in a table that only grows, the chain asks for the tail to be moved on.
+ * log's tail has passed it, and a run of small recent ones is written again as one. So the number
+ * of segments grows with the logarithm of the log's size, which its worker's memory bounds.
  */
 final class LogChain {
-  private static final int WANTED_SEGMENTS = 160;
-
   /** The fewest older segments worth writing again. */
   private static final int MIN_RUN = 7;
 
@@ -26,7 +21,7 @@ final class LogChain {
   record Range(long from, long to, long bytes) {}
 
   /** What has been saved. */
-  record Position(List<Range> ranges, long savedTo, long savedBytes) {}
+  record Position(List<Range> ranges, long savedTo, long savedBytes, boolean savedChanges) {}
 
   private final LogMap map;
   private final List<Range> ranges = new ArrayList<>();
@@ -44,7 +39,7 @@ final class LogChain {
   }
 
   Position position() {
-    return new Position(List.copyOf(ranges), savedTo, savedBytes);
+    return new Position(List.copyOf(ranges), savedTo, savedBytes, savedChanges);
   }
 
   /** Forgets the later segments, whose checkpoints were never recorded. */
@@ -53,30 +48,37 @@ final class LogChain {
     ranges.addAll(earlier.ranges);
     savedTo = earlier.savedTo;
     savedBytes = earlier.savedBytes;
+    savedChanges = earlier.savedChanges;
   }
 
-  /** Where the tail should get to, for the chain to be short enough. */
-  long wantedTail() {
-    int excess = ranges.size() - WANTED_SEGMENTS;
-    return excess > 0 ? ranges.get(excess - 1).to() : 0;
+  /** Those of the saved segments, in their order. */
+  List<Range> ranges() {
+    return ranges;
   }
 
   /**
-   * Applies a saved segment as a range of its own, so that the chain goes on from the saved one.
-   * Nothing is cleaned meanwhile: a record that moved would be in a range whose segment lacks it.
+   * Makes a range of the saved segment that has just been applied to the map, so that the chain
+   * goes on from the saved one. Nothing may be cleaned meanwhile: a record that moved would be in a
+   * range whose segment lacks it.
    */
-  void restore(InputStream segment) throws IOException {
-    LogSegment.read(segment, 0, map, new LongList(), () -> {});
+  Range restored(boolean listsChanges) {
+    savedChanges = listsChanges;
     map.seal();
     map.forgetWork();
     ranges.add(new Range(savedTo, map.log().head(), map.appendedBytes() - savedBytes));
     savedTo = map.log().head();
     savedBytes = map.appendedBytes();
+    return ranges.getLast();
+  }
+
+  /** Whether this very range is still saved, and not just one that is equal. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean has(Range range) {
+    return ranges.stream().anyMatch(each -> each == range);
   }
 
   /** A saved range once more, less what has been replaced since. */
-  Segment again(int position) {
-    Range range = ranges.get(position);
+  Segment again(Range range) {
     Log log = map.log();
     Log pinned = log.pin(Math.max(range.from(), log.tail()), Math.max(range.to(), log.tail()));
     return new Segment(0, 0, out -> LogSegment.write(pinned, new long[0], out), log::unpin);

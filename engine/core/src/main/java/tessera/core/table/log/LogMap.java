@@ -1,6 +1,5 @@
 package tessera.core.table.log;
 
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partitioner;
 import tessera.core.table.primitive.LongList;
@@ -54,6 +53,11 @@ final class LogMap {
 
   long bytes() {
     return log.bytes() + index.bytes() + justReplaced.bytes();
+  }
+
+  /** The part of {@link #bytes} that is in one array for each shard. */
+  long indexBytes() {
+    return index.bytes();
   }
 
   /** The address of the key's record, or {@link LogIndex#ABSENT}. */
@@ -112,15 +116,11 @@ final class LogMap {
    */
   boolean putIfChanged(
       long found, byte[] key, int keyAt, int keyLength, byte[] value, int at, int length) {
-    if (found != LogIndex.ABSENT) {
-      byte[] slab = log.slab(found);
-      if (LogRecord.valueLength(slab, Log.offset(found)) == length
-          && LogRecord.sameBytes(
-              slab, LogRecord.valueAt(slab, Log.offset(found)), value, at, length)) {
-        return false;
-      }
+    if (found != LogIndex.ABSENT
+        && LogRecord.hasValue(log.slab(found), Log.offset(found), value, at, length)) {
+      return false;
     }
-    put(found, key, keyAt, keyLength, value, at, length);
+    put(LogRecord.LIVE, found, key, keyAt, keyLength, value, at, length);
     return true;
   }
 
@@ -141,9 +141,11 @@ final class LogMap {
   /**
    * Sets a key's value.
    *
+   * @param state {@link LogRecord#LIVE} or {@link LogRecord#TOMBSTONE}
    * @param found what {@link #find} has just returned for the key
    */
   void put(
+      int state,
       long found,
       byte[] key,
       int keyAt,
@@ -154,17 +156,18 @@ final class LogMap {
     if (undo != null && found == LogIndex.ABSENT) {
       undo.adding(this, key, keyAt, keyLength);
     } else if (undo != null) {
-      undo.replacing(this, found);
+      undo.replacing(this, log.slab(found), Log.offset(found));
     }
     if (found != LogIndex.ABSENT && found >= seal) {
       byte[] slab = log.slab(found);
       int at = Log.offset(found);
-      if (LogRecord.valueLength(slab, at) == valueLength) {
+      if (LogRecord.valueLength(slab, at) == valueLength
+          && LogRecord.isTombstone(slab, at) == (state == LogRecord.TOMBSTONE)) {
         copy(value, valueAt, slab, LogRecord.valueAt(slab, at), valueLength);
         return;
       }
     }
-    long address = append(LogRecord.LIVE, key, keyAt, keyLength, valueLength);
+    long address = append(state, key, keyAt, keyLength, valueLength);
     byte[] slab = log.slab(address);
     copy(value, valueAt, slab, LogRecord.valueAt(slab, Log.offset(address)), valueLength);
     liveBytes += LogRecord.sizeFor(keyLength, valueLength);
@@ -177,13 +180,32 @@ final class LogMap {
     }
   }
 
+  /** Does what a record of another log says. */
+  void apply(byte[] record, int at) {
+    int keyAt = LogRecord.keyAt(record, at);
+    int keyLength = LogRecord.keyLength(record, at);
+    if (LogRecord.state(record, at) == LogRecord.REMOVAL) {
+      remove(record, keyAt, keyLength);
+    } else {
+      put(
+          LogRecord.isTombstone(record, at) ? LogRecord.TOMBSTONE : LogRecord.LIVE,
+          find(record, keyAt, keyLength),
+          record,
+          keyAt,
+          keyLength,
+          record,
+          keyAt + keyLength,
+          LogRecord.valueLength(record, at));
+    }
+  }
+
   void remove(byte[] key, int keyAt, int keyLength) {
     long found = find(key, keyAt, keyLength);
     if (found == LogIndex.ABSENT) {
       return;
     }
     if (undo != null) {
-      undo.replacing(this, found);
+      undo.replacing(this, log.slab(found), Log.offset(found));
     }
     index.remove(hash(key, keyAt, keyLength), found);
     size--;
@@ -224,11 +246,16 @@ final class LogMap {
     }
   }
 
-  /** Visits the address of each live record. */
-  void forEach(LongConsumer visitor) {
-    for (long at = log.firstFrom(log.tail()); at < log.head(); at = log.after(at)) {
-      if (LogRecord.state(log.slab(at), Log.offset(at)) == LogRecord.LIVE) {
-        visitor.accept(at);
+  /** Visits each live record. */
+  void forEachRecord(boolean withTombstones, LogRecord.Visitor visitor) {
+    for (long address = log.firstFrom(log.tail());
+        address < log.head();
+        address = log.after(address)) {
+      byte[] slab = log.slab(address);
+      int at = Log.offset(address);
+      if (LogRecord.state(slab, at) == LogRecord.LIVE
+          && (withTombstones || !LogRecord.isTombstone(slab, at))) {
+        visitor.visit(slab, at);
       }
     }
   }
@@ -247,17 +274,16 @@ final class LogMap {
   }
 
   /**
-   * Moves the tail on while a third of the log is garbage, or while it is before an address. It
-   * works only in proportion to the writes since it last did, so no round pays for the whole map.
+   * Moves the tail on while a third of the log is garbage. It works only in proportion to the
+   * writes since it last did, so no round pays for the whole map.
    */
-  void clean(long wantedTail) {
+  void clean() {
     long budget = CLEANING_RATE * workSinceCleaning;
     long head = log.head();
     workSinceCleaning = 0;
     while (budget > 0
         && log.firstFrom(log.tail()) < head
-        && (log.tail() < wantedTail
-            || log.recordBytes() - liveBytes > liveBytes / 2 + TOLERATED_GARBAGE_BYTES)) {
+        && log.recordBytes() - liveBytes > liveBytes / 2 + TOLERATED_GARBAGE_BYTES) {
       long oldest = log.firstFrom(log.tail());
       byte[] slab = log.slab(oldest);
       int at = Log.offset(oldest);
@@ -293,6 +319,7 @@ final class LogMap {
 
   /**
    * Sixteen bytes for each multiplication, as in wyhash. The last words may overlap earlier ones.
+   * Saved {@link KeyFilter}s depend on it.
    */
   static long hash(byte[] key, int from, int length) {
     int end = from + length;

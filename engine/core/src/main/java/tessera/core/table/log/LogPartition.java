@@ -1,17 +1,54 @@
 package tessera.core.table.log;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.PushbackInputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
+import tessera.core.step.Snapshot;
+import tessera.core.table.partition.Segment;
 import tessera.core.table.partition.TablePartition;
 import tessera.core.table.primitive.LongList;
+import tessera.protocol.WireException;
 
-/** A partition whose frozen version is a {@link LogMap}, and whose pending one is only writes. */
+/**
+ * A partition whose frozen version is a {@link LogMap} above some sorted {@link Runs}, and whose
+ * pending one is only writes.
+ *
+ * <pre>
+ * in memory --its worker's tables pass their limit--> spilled --cleared--> in memory
+ * </pre>
+ *
+ * <p>In memory there are no runs, and the map has every entry. Once spilled, the map has only
+ * recent writes, and becomes a new run whenever it has its share of {@link TableMemory}. A round
+ * with more writes than that sorts them on the disk, and commits them as one run. Either way a
+ * commit merges each key's writes into its whole old value, so reads never merge.
+ */
 abstract sealed class LogPartition implements TablePartition
     permits HashedPartition, ObjectPartition {
   /** A table's writes may take this fraction of the heap before any is merged. */
   static final int BIN_HEAP_FRACTION = 32;
 
-  final LogMap frozen = new LogMap();
-  final LogChain chain = new LogChain(frozen);
+  /** What the map's index takes, on average. */
+  static final int INDEX_BYTES_PER_KEY = 16;
+
+  /** Less than this fraction of a share is not worth a run. */
+  private static final int LEAST_RUN_FRACTION = 4;
+
+  /** Memory is counted again whenever this fraction of a share has been written. */
+  private static final int COUNTING_FRACTION = 16;
+
+  /** A few thousand more keys can make the maps of all partitions double. */
+  private static final int MAX_UNCOUNTED_BYTES = 16 << 10;
+
+  /** What {@link Marks} does not know of a marked version of a partition that has spilled. */
+  private record Mark(SpilledChain.Position position, long entries, @Nullable Run changedRun) {}
+
+  LogMap frozen = new LogMap();
 
   /**
    * In a table of single numbers, the keys that the last round changed. In a table of one round
@@ -20,30 +57,121 @@ abstract sealed class LogPartition implements TablePartition
    */
   final LongList changed = new LongList();
 
+  /**
+   * If the last round was committed as a run, that has the changed entries in place of the list.
+   */
+  @Nullable Run changedRun;
+
   final Lifetime lifetime;
-  private final Marks marks = new Marks(frozen, chain, changed);
+
+  private final TableMemory memory;
+  private final Runs runs;
+
+  /** How many longs a value has, in a table with long keys; otherwise 0. */
+  private final int valueLongs;
+
+  private LogChain chain = new LogChain(frozen);
+  private Marks marks = new Marks(frozen, chain, changed);
+
+  /** The log before the last flush, if a snapshot had yet to be written from it. */
+  private @Nullable Log flushedLog;
+
+  /** From its first run on, even if it is cleared. */
+  private @Nullable SpilledChain spilledChain;
+
+  /** The latest first. */
+  private List<Mark> spilledMarks = List.of();
+
+  /** The round's writes that have left memory. */
+  private @Nullable RecordSorter spilledWrites;
+
+  /** How many it has, while it has runs. */
+  private long entries;
+
   private boolean keeping;
   private boolean clearing;
 
-  LogPartition(Lifetime lifetime) {
+  /** Its part of what {@link #memory} has counted. */
+  private long countedBytes;
+
+  /** How much more may be written before it counts again. */
+  private long bytesUntilCount;
+
+  LogPartition(Lifetime lifetime, int valueLongs, TableMemory memory) {
     this.lifetime = lifetime;
+    this.valueLongs = valueLongs;
+    this.memory = memory;
+    runs = new Runs(memory);
   }
 
-  /**
-   * Applies the round's writes to the frozen version, and returns what {@link #commit} does.
-   *
-   * @param kept whether it still has the entries of earlier rounds
-   */
-  abstract boolean applyWrites(boolean kept);
+  /** Called first in each commit, and told whether the entries of earlier rounds are kept. */
+  void beginCommit(boolean kept) {}
 
+  /** Applies the round's writes to a map that has every entry, and returns what commit does. */
+  abstract boolean applyWrites();
+
+  /** The same for writes that {@link #moveWrites} has had sorted. */
+  abstract boolean applySorted(MergedCursor writes, Committer committer, boolean asRun);
+
+  /** Hands over the writes in memory, each a record whose state is a {@link WriteBuffer}'s. */
+  abstract void moveWrites(RecordSorter sorter);
+
+  /** Forgets the writes in memory, and frees their room. */
   abstract void dropWrites();
 
   abstract long pendingBytes();
 
+  /** Roughly the most that the writes in memory would add to the map. */
+  abstract long growthBytes();
+
+  // Reading.
+
+  final boolean hasRuns() {
+    return !runs.isEmpty();
+  }
+
   @Override
   public final long size() {
-    return frozen.size();
+    return hasRuns() ? entries : frozen.size();
   }
+
+  /** For one thread, during one round. */
+  final Reader reader() {
+    return new Reader();
+  }
+
+  /** Finds single keys in a partition that has runs. */
+  final class Reader {
+    private final Runs.Lookup lookup = runs.lookup();
+    private final Committer seeker = new Committer(frozen, lookup, null);
+
+    /** A copy of the key's value, if it has one. */
+    byte @Nullable [] valueOf(byte[] key, int at, int length) {
+      lookup.rewind();
+      if (!seeker.seek(key, at, length)) {
+        return null;
+      }
+      int from = LogRecord.valueAt(seeker.bytes, seeker.at);
+      return Arrays.copyOfRange(
+          seeker.bytes, from, from + LogRecord.valueLength(seeker.bytes, seeker.at));
+    }
+  }
+
+  /** Visits the record of each entry. */
+  final void forEachRecord(LogRecord.Visitor visitor) {
+    frozen.forEachRecord(/* withTombstones= */ false, visitor);
+    if (!hasRuns()) {
+      return;
+    }
+    for (MergedCursor old = runs.readAll(); old.nextKey(); ) {
+      if (!LogRecord.isTombstone(old.bytes, old.at)
+          && frozen.find(old.bytes, old.keyAt(), old.keyLength()) == LogIndex.ABSENT) {
+        visitor.visit(old.bytes, old.at);
+      }
+    }
+  }
+
+  // Pending writes.
 
   @Override
   public final synchronized void keep() {
@@ -55,36 +183,322 @@ abstract sealed class LogPartition implements TablePartition
     clearing = true;
   }
 
+  /** After so many bytes of writes have been taken: moves them all to the disk if need be. */
+  final void took(long bytes) {
+    if (isDueForCount(bytes)) {
+      count(0);
+      if ((hasRuns() || memory.isOverLimit()) && pendingBytes() >= memory.shareBytes()) {
+        moveWrites(sorter());
+        dropWrites();
+        sorter().spill();
+        count(0);
+      }
+    }
+  }
+
+  private boolean isDueForCount(long bytes) {
+    bytesUntilCount -= bytes;
+    if (bytesUntilCount > 0) {
+      return false;
+    }
+    bytesUntilCount = Math.min(MAX_UNCOUNTED_BYTES, memory.shareBytes() / COUNTING_FRACTION);
+    return true;
+  }
+
+  private RecordSorter sorter() {
+    if (spilledWrites == null) {
+      spilledWrites = new RecordSorter(memory);
+    }
+    return spilledWrites;
+  }
+
+  private void dropAllWrites() {
+    dropWrites();
+    if (spilledWrites != null) {
+      spilledWrites.close();
+      spilledWrites = null;
+    }
+  }
+
+  // Committing.
+
   @Override
   public final synchronized boolean commit() {
     marks.beforeCommit();
     changed.clear();
+    changedRun = null;
     boolean kept = !clearing && (keeping || lifetime == Lifetime.JOB);
     keeping = false;
     clearing = false;
     if (!kept) {
-      frozen.clear();
+      dropEntries();
     }
-    boolean withinBound = applyWrites(kept);
-    frozen.clean(chain.wantedTail());
+    beginCommit(kept);
+    long logged = frozen.appendedBytes();
+    boolean withinBound = commitsInMemory() ? applyWrites() : commitSorted();
+    frozen.clean();
+    settle(Math.max(0, frozen.appendedBytes() - logged));
     return withinBound;
+  }
+
+  private void dropEntries() {
+    frozen.clear();
+    if (hasRuns()) {
+      memory.addSpilledPartitions(-1);
+      marks.forget();
+    }
+    runs.clear();
+  }
+
+  private boolean commitsInMemory() {
+    if (hasRuns() || spilledWrites != null) {
+      return false;
+    }
+    long growth = growthBytes();
+    if (growth <= memory.shareBytes()) {
+      return true;
+    }
+    count(growth);
+    return !memory.isFarOverLimit();
+  }
+
+  private boolean commitSorted() {
+    if (spilledWrites == null && growthBytes() == 0) {
+      return true;
+    }
+    RecordSorter writes = sorter();
+    moveWrites(writes);
+    dropWrites();
+    boolean asRun = !hasRuns() || writes.addedBytes() > memory.shareBytes() / LEAST_RUN_FRACTION;
+    if (asRun) {
+      flush();
+    }
+    RunWriter run = asRun ? runs.begin() : null;
+    Committer committer = new Committer(frozen, runs.lookup(), run);
+    boolean withinBound = applySorted(writes.sorted(), committer, asRun);
+    dropAllWrites();
+    entries += committer.growth();
+    if (run != null) {
+      runs.finish(run, /* hasAll= */ committer.puts() == entries);
+      changedRun = valueLongs == 1 ? runs.newest() : null;
+    }
+    return withinBound;
+  }
+
+  /** After the frozen version has changed: spills and merges what is due. */
+  private void settle(long loggedBytes) {
+    count(0);
+    if (memory.isOverLimit()) {
+      dropWrites();
+      count(0);
+    }
+    long share = memory.shareBytes();
+    if (frozen.size() > 0
+        && (memory.isOverLimit()
+            ? frozen.bytes() >= share / LEAST_RUN_FRACTION
+            : hasRuns() && frozen.bytes() >= share)) {
+      flush();
+    }
+    if (hasRuns()) {
+      runs.merge(loggedBytes, entries, /* sparesNewest= */ changedRun != null);
+      count(0);
+    }
+  }
+
+  /** Turns the map into a run, and begins a new one. There is no returning to before that. */
+  private void flush() {
+    if (!hasRuns()) {
+      entries = frozen.size();
+      memory.addSpilledPartitions(1);
+    }
+    if (!hasRuns() || frozen.size() > 0) {
+      RunWriter run = runs.begin();
+      try (RecordSorter sorter = new RecordSorter(memory)) {
+        frozen.forEachRecord(/* withTombstones= */ true, sorter::add);
+        for (RecordCursor records = sorter.sorted(); records.next(); ) {
+          run.add(records.bytes, records.at);
+        }
+      }
+      runs.finish(run, /* hasAll= */ false);
+    }
+    changed.trim();
+    if (frozen.log().isPinned()) {
+      flushedLog = frozen.log();
+      flushedLog.clear();
+    }
+    frozen = new LogMap();
+    chain = new LogChain(frozen);
+    marks = new Marks(frozen, chain, changed);
+    spilledChain = Objects.requireNonNullElseGet(spilledChain, SpilledChain::new);
+    count(0);
+  }
+
+  private void count(long expectedBytes) {
+    long bytes =
+        bytes()
+            + expectedBytes
+            + memory.wasteOf(pendingBytes())
+            // These arrays are of all sizes, so they waste half of the most.
+            + memory.wasteOf(frozen.indexBytes()) / 2
+            + frozen.log().pinnedBytes()
+            + (frozen.log().isPinned() ? changed.bytes() : 0)
+            + (flushedLog == null ? 0 : flushedLog.pinnedBytes());
+    memory.add(bytes - countedBytes);
+    countedBytes = bytes;
+  }
+
+  @Override
+  public final long bytes() {
+    return frozen.bytes() + runs.bytes() + pendingBytes() + changed.bytes() + marks.bytes();
+  }
+
+  // Saving and restoring. Until it spills, only a partition of objects has a lasting chain.
+
+  @Override
+  public final synchronized Snapshot snapshot(int table, int partition) {
+    if (spilledChain != null) {
+      throw new IllegalStateException("a spilled partition is saved in several segments");
+    }
+    Segment next = chain.next(changed.toArray());
+    return valueLongs == 0
+        ? next.asLastingSnapshot(table, partition)
+        : next.asSnapshot(table, partition);
+  }
+
+  @Override
+  public final synchronized List<Snapshot> snapshots(int table, int partition) {
+    if (spilledChain == null) {
+      return List.of(snapshot(table, partition));
+    }
+    Segment newRange = chain.next(changed.toArray());
+    return spilledChain.next(table, partition, runs, chain, newRange, size(), changedRun != null);
+  }
+
+  @Override
+  public final synchronized Snapshot renew(int table, int partition, int position) {
+    Optional<Segment> again;
+    if (spilledChain != null) {
+      again = spilledChain.again(position, runs, chain);
+    } else if (valueLongs == 0) {
+      again = Optional.of(chain.again(chain.ranges().get(position)));
+    } else {
+      chain.restart();
+      again = Optional.empty();
+    }
+    return again
+        .map(segment -> segment.asRenewal(table, partition, position))
+        .orElseGet(() -> Segment.NONE.asSnapshot(table, partition));
+  }
+
+  @Override
+  public final synchronized void restore(InputStream bytes) throws IOException {
+    PushbackInputStream segment = new PushbackInputStream(bytes);
+    int kind = segment.read();
+    if (kind >= 0) {
+      segment.unread(kind);
+    }
+    if (kind == SegmentHead.SUMMARY && spilledChain == null) {
+      spilledChain = new SpilledChain(SpilledChain.Summary.read(segment));
+    } else if (spilledChain == null || spilledChain.position().summary() == null) {
+      restoreUnspilled(segment);
+    } else if (kind == SegmentHead.PIECE) {
+      PieceIndex index = PieceIndex.read(segment);
+      Run run = runs.restoring(index);
+      run.restore(index, segment);
+      restored(spilledChain, run.pieces.getLast());
+    } else {
+      LogSegment.read(segment, valueLongs, changed, frozen::apply);
+      restored(spilledChain, chain.restored(changed.size() > 0));
+    }
+  }
+
+  private void restored(SpilledChain saved, Object part) {
+    SpilledChain.Summary summary =
+        saved.restoring().orElseThrow(() -> new WireException("a chain has too many segments"));
+    saved.restored(part);
+    if (saved.restoring().isEmpty()) {
+      runs.restored();
+      memory.addSpilledPartitions(hasRuns() ? 1 : 0);
+      entries = summary.entries();
+      changedRun = summary.changesAreNewestRun() ? runs.newest() : null;
+      count(0);
+      if (memory.isOverLimit() && frozen.size() > 0) {
+        settle(0);
+      }
+    }
+  }
+
+  /** It may have been saved by a worker with more memory or fewer partitions, and not fit here. */
+  private void restoreUnspilled(InputStream segment) throws IOException {
+    LogSegment.read(segment, valueLongs, changed, this::replay);
+    if (valueLongs == 0 && spilledChain == null) {
+      var _ = chain.restored(/* listsChanges= */ false);
+    }
+    count(0);
+  }
+
+  private void replay(byte[] record, int at) {
+    if (hasRuns()) {
+      Committer committer = new Committer(frozen, runs.lookup(), null);
+      committer.apply(record, at);
+      entries += committer.growth();
+    } else {
+      frozen.apply(record, at);
+    }
+    if (valueLongs > 0 || hasRuns()) {
+      frozen.clean();
+    }
+    if (isDueForCount(LogRecord.size(record, at))) {
+      settle(0);
+    }
   }
 
   @Override
   public final synchronized void mark(boolean undoable) {
     marks.add(undoable);
+    if (spilledChain != null) {
+      Mark mark = new Mark(spilledChain.position(), entries, changedRun);
+      spilledMarks =
+          spilledMarks.isEmpty() ? List.of(mark) : List.of(mark, spilledMarks.getFirst());
+    }
   }
 
+  /** Merges do not change what the runs hold, so they are not undone. */
   @Override
-  public synchronized boolean revert(int age) {
+  public final synchronized boolean revert(int age) {
     keeping = false;
     clearing = false;
-    dropWrites();
-    return marks.revert(age);
+    dropAllWrites();
+    List<Mark> passed = spilledMarks;
+    spilledMarks = List.of();
+    flushedLog = null;
+    if (!marks.revert(age)) {
+      return false;
+    }
+    count(0);
+    if (spilledChain == null) {
+      if (valueLongs > 0) {
+        chain.restart();
+      }
+      return true;
+    }
+    Mark mark = passed.get(age);
+    spilledChain.unpinAll();
+    spilledChain.returnTo(mark.position);
+    entries = mark.entries;
+    changedRun = mark.changedRun;
+    return changedRun == null || changedRun.equals(runs.newest());
   }
 
   @Override
-  public final long bytes() {
-    return frozen.bytes() + pendingBytes() + changed.bytes() + marks.bytes();
+  public final synchronized void release() {
+    dropAllWrites();
+    if (spilledChain != null) {
+      spilledChain.unpinAll();
+    }
+    memory.addSpilledPartitions(hasRuns() ? -1 : 0);
+    runs.clear();
+    memory.add(-countedBytes);
+    countedBytes = 0;
   }
 }

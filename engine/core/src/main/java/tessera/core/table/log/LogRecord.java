@@ -1,6 +1,7 @@
 package tessera.core.table.log;
 
 import java.util.Arrays;
+import tessera.internal.ByteSink;
 import tessera.protocol.encoding.Bytes;
 
 /**
@@ -20,7 +21,20 @@ final class LogRecord {
   static final int REPLACED = 3;
 
   static final int WIDE = 4;
+
+  /**
+   * A bit beside the state: the key has no value, whatever older {@link Runs} say. Unlike a
+   * removal, such a record is an entry of its {@link LogMap}.
+   */
+  static final int TOMBSTONE = 8;
+
   static final int MAX_HEADER_BYTES = 9;
+
+  /** Takes a record, which is valid until it returns. */
+  @FunctionalInterface
+  interface Visitor {
+    void visit(byte[] bytes, int at);
+  }
 
   private LogRecord() {}
 
@@ -47,7 +61,28 @@ final class LogRecord {
   }
 
   static void setState(byte[] slab, int at, int state) {
-    slab[at] = (byte) ((slab[at] & WIDE) | state);
+    slab[at] = (byte) ((slab[at] & (WIDE | TOMBSTONE)) | state);
+  }
+
+  static boolean isTombstone(byte[] slab, int at) {
+    return (slab[at] & TOMBSTONE) != 0;
+  }
+
+  /** Appends a whole record. */
+  static void write(
+      ByteSink out,
+      int state,
+      byte[] key,
+      int keyAt,
+      int keyLength,
+      byte[] value,
+      int at,
+      int length) {
+    int start = out.reserve(sizeFor(keyLength, length));
+    byte[] bytes = out.array();
+    writeHeader(bytes, start, state, keyLength, length);
+    System.arraycopy(key, keyAt, bytes, keyAt(bytes, start), keyLength);
+    System.arraycopy(value, at, bytes, keyAt(bytes, start) + keyLength, length);
   }
 
   static int keyAt(byte[] slab, int at) {
@@ -70,6 +105,32 @@ final class LogRecord {
     return isWide(slab, at)
         ? MAX_HEADER_BYTES + Bytes.getInt(slab, at + 1) + Bytes.getInt(slab, at + 5)
         : 3 + (slab[at + 1] & 0xff) + (slab[at + 2] & 0xff);
+  }
+
+  static boolean hasValue(byte[] slab, int at, byte[] value, int from, int length) {
+    return valueLength(slab, at) == length
+        && sameBytes(slab, valueAt(slab, at), value, from, length);
+  }
+
+  /** Compares a record's key with another, as strings of unsigned bytes. */
+  static int compareKey(byte[] slab, int at, byte[] key, int from, int length) {
+    int own = keyAt(slab, at);
+    int ownLength = keyLength(slab, at);
+    return ownLength == Long.BYTES && length == Long.BYTES
+        ? Long.compareUnsigned(prefix(slab, own, length), prefix(key, from, length))
+        : Arrays.compareUnsigned(slab, own, own + ownLength, key, from, from + length);
+  }
+
+  /** A key's first eight bytes, the first highest, and zeros for those that it lacks. */
+  static long prefix(byte[] key, int at, int length) {
+    if (length >= Long.BYTES) {
+      return Long.reverseBytes(Bytes.getLong(key, at));
+    }
+    long prefix = 0;
+    for (int i = 0; i < length; i++) {
+      prefix |= (key[at + i] & 0xffL) << (Long.SIZE - Byte.SIZE * (i + 1));
+    }
+    return prefix;
   }
 
   /** Short ranges are compared as four words, which may overlap. */

@@ -63,16 +63,15 @@ final class LogSegment {
   }
 
   /**
-   * Applies a segment to a map, and replaces the list of changed keys.
+   * Visits the records of a segment, and replaces the list of changed keys.
    *
    * @param width how many longs a value has, in a table with long keys; otherwise 0
    */
-  static void read(InputStream segment, int width, LogMap map, LongList changed, Runnable afterEach)
+  static void read(InputStream segment, int width, LongList changed, LogRecord.Visitor visitor)
       throws IOException {
     LogSegment reader = new LogSegment(segment);
     while (reader.need(1)[reader.at] != END) {
-      reader.readRecord(width, map);
-      afterEach.run();
+      reader.readRecord(width, visitor);
     }
     int count = Bytes.getInt(reader.need(1 + Integer.BYTES), reader.at + 1);
     reader.at += 1 + Integer.BYTES;
@@ -83,28 +82,22 @@ final class LogSegment {
     }
   }
 
-  private void readRecord(int width, LogMap map) throws IOException {
+  private void readRecord(int width, LogRecord.Visitor visitor) throws IOException {
     int state = buffer[at] & ~LogRecord.WIDE;
     int headerBytes = LogRecord.keyAt(buffer, at) - at;
     need(headerBytes);
     int keyLength = LogRecord.keyLength(buffer, at);
     int valueLength = LogRecord.valueLength(buffer, at);
     boolean live = state == LogRecord.LIVE;
-    if ((!live && state != LogRecord.REMOVAL)
+    if ((!live && state != LogRecord.REMOVAL && state != LogRecord.TOMBSTONE)
         || (keyLength | valueLength) >>> 29 != 0
         || (width > 0 && keyLength != Long.BYTES)
         || (width > 0 && live && valueLength != width * Long.BYTES)) {
       throw new WireException("a segment holds a malformed record");
     }
     need(headerBytes + keyLength + valueLength);
-    int key = at + headerBytes;
-    if (live) {
-      long found = map.find(buffer, key, keyLength);
-      map.put(found, buffer, key, keyLength, buffer, key + keyLength, valueLength);
-    } else {
-      map.remove(buffer, key, keyLength);
-    }
-    at = key + keyLength + valueLength;
+    visitor.visit(buffer, at);
+    at += headerBytes + keyLength + valueLength;
   }
 
   /** Buffers this many bytes. The buffer grows as they arrive, so a false length costs nothing. */

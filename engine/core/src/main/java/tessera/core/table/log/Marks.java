@@ -42,10 +42,15 @@ final class Marks {
     }
   }
 
-  boolean revert(int age) {
-    List<Mark> passed = marks;
+  /** Something has changed that it cannot undo. */
+  void forget() {
     marks = List.of();
     map.logTo(null);
+  }
+
+  boolean revert(int age) {
+    List<Mark> passed = marks;
+    forget();
     if (age >= passed.size()) {
       return false;
     }

@@ -1,13 +1,10 @@
 package tessera.core.table.log;
 
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.ObjectTable;
-import tessera.core.step.Snapshot;
 
 /** A partition of any keys and values. They stay encoded, except while two values merge. */
 public final class ObjectPartition<K, V> extends LogPartition {
@@ -20,6 +17,9 @@ public final class ObjectPartition<K, V> extends LogPartition {
 
   /** A shorter message has less than a cache line for each bin. */
   private static final int MIN_WARMING_BYTES = 4 << 10;
+
+  /** Sorted writes are committed so many bytes at a time. */
+  private static final int SORTED_BATCH_BYTES = 64 << 10;
 
   private final ObjectTable<K, V> table;
 
@@ -39,8 +39,8 @@ public final class ObjectPartition<K, V> extends LogPartition {
   private final int minBinBytes;
 
   /** The bytes are this partition's share of its worker's heap. */
-  public ObjectPartition(ObjectTable<K, V> table, long heapBytes) {
-    super(table.lifetime());
+  public ObjectPartition(ObjectTable<K, V> table, long heapBytes, TableMemory memory) {
+    super(table.lifetime(), /* valueLongs= */ 0, memory);
     minBinBytes = Math.clamp(heapBytes / BIN_HEAP_FRACTION / LogIndex.SHARDS, 64 << 10, 512 << 10);
     this.table = table;
     combiner = WriteCombiner.of(table);
@@ -48,12 +48,24 @@ public final class ObjectPartition<K, V> extends LogPartition {
 
   /** A copy of the key's frozen value. */
   public @Nullable V get(byte[] key) {
+    if (hasRuns()) {
+      byte[] value = reader().valueOf(key, 0, key.length);
+      return value == null
+          ? null
+          : TableCodecs.readValue(table, table.valueCodec(), value, 0, value.length);
+    }
     long address = frozen.find(key, 0, key.length);
-    return address == LogIndex.ABSENT ? null : valueOf(address);
+    return address == LogIndex.ABSENT
+        ? null
+        : valueOf(frozen.log().slab(address), Log.offset(address));
   }
 
   /** The same, still encoded and not copied: the buffer's remaining bytes, for this round only. */
   public @Nullable ByteBuffer getEncoded(byte[] key, int keyAt, int keyLength) {
+    if (hasRuns()) {
+      byte[] value = reader().valueOf(key, keyAt, keyLength);
+      return value == null ? null : ByteBuffer.wrap(value);
+    }
     long address = frozen.find(key, keyAt, keyLength);
     if (address == LogIndex.ABSENT) {
       return null;
@@ -72,6 +84,14 @@ public final class ObjectPartition<K, V> extends LogPartition {
 
   /** Visits the frozen values of the keys, in order. Their cache misses overlap. */
   public void getAll(KeyBatch keys, ValueVisitor visitor) {
+    if (hasRuns()) {
+      Reader reader = reader();
+      for (int key = 0; key < keys.size(); key++) {
+        byte[] value = reader.valueOf(keys.bytes(), keys.start(key), keys.length(key));
+        visitor.visit(key, value, 0, value == null ? 0 : value.length);
+      }
+      return;
+    }
     for (int first = 0; first < keys.size(); first += BATCH) {
       int end = Math.min(keys.size(), first + BATCH);
       long[] found = frozen.findAll(keys, first, end);
@@ -89,14 +109,12 @@ public final class ObjectPartition<K, V> extends LogPartition {
   }
 
   public void forEach(BiConsumer<K, V> visitor) {
-    frozen.forEach(
-        address -> {
-          byte[] slab = frozen.log().slab(address);
-          int at = Log.offset(address);
+    forEachRecord(
+        (slab, at) -> {
           K key =
               TableCodecs.readKey(
                   table, slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at));
-          visitor.accept(key, valueOf(address));
+          visitor.accept(key, valueOf(slab, at));
         });
   }
 
@@ -107,12 +125,9 @@ public final class ObjectPartition<K, V> extends LogPartition {
   }
 
   public void forEachKey(KeyVisitor visitor) {
-    frozen.forEach(
-        address -> {
-          byte[] slab = frozen.log().slab(address);
-          int at = Log.offset(address);
-          visitor.visit(slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at));
-        });
+    forEachRecord(
+        (slab, at) ->
+            visitor.visit(slab, LogRecord.keyAt(slab, at), LogRecord.keyLength(slab, at)));
   }
 
   /** Adds writes from a message, which has them as a {@link WriteBuffer} does. */
@@ -138,40 +153,52 @@ public final class ObjectPartition<K, V> extends LogPartition {
       }
       bin.append(bytes, at, size);
     }
+    took(byteCount);
   }
 
   @Override
-  boolean applyWrites(boolean kept) {
-    for (WriteBuffer bin : bins) {
+  boolean applyWrites() {
+    Committer committer = new Committer(frozen);
+    for (int shard = 0; shard < bins.length; shard++) {
+      WriteBuffer bin = bins[shard];
       if (bin != null) {
-        combiner.commit(bin, frozen);
+        int written = shard;
+        combiner.commit(bin, committer, keys -> frozen.expectWrites(written, keys));
         bin.endRound();
       }
     }
     Arrays.fill(limits, 0);
     combiner = WriteCombiner.of(table);
-
     return true;
   }
 
-  private V valueOf(long address) {
-    return TableCodecs.readValue(
-        table, table.valueCodec(), frozen.log().slab(address), Log.offset(address));
+  @Override
+  boolean applySorted(MergedCursor writes, Committer committer, boolean asRun) {
+    WriteBuffer batch = new WriteBuffer();
+    while (writes.next()) {
+      if (writes.isAtNewKey() && batch.length() >= SORTED_BATCH_BYTES) {
+        combiner.commit(batch, committer, _ -> {});
+      }
+      batch.appendRecord(writes.bytes, writes.at);
+    }
+    combiner.commit(batch, committer, _ -> {});
+    return true;
   }
 
   @Override
-  public synchronized Snapshot snapshot(int table, int partition) {
-    return chain.next(new long[0]).asLastingSnapshot(table, partition);
+  void moveWrites(RecordSorter sorter) {
+    for (WriteBuffer bin : bins) {
+      if (bin != null) {
+        combiner.combine(bin);
+        for (int at = 0; at < bin.length(); at += WriteBuffer.size(bin.array(), at)) {
+          sorter.add(bin.array(), at + WriteBuffer.HASH_BYTES);
+        }
+      }
+    }
   }
 
-  @Override
-  public synchronized void restore(InputStream segment) throws IOException {
-    chain.restore(segment);
-  }
-
-  @Override
-  public synchronized Snapshot renew(int table, int partition, int position) {
-    return chain.again(position).asRenewal(table, partition, position);
+  private V valueOf(byte[] slab, int at) {
+    return TableCodecs.readValue(table, table.valueCodec(), slab, at);
   }
 
   @Override
@@ -183,6 +210,19 @@ public final class ObjectPartition<K, V> extends LogPartition {
 
   @Override
   long pendingBytes() {
-    return Arrays.stream(bins).mapToLong(bin -> bin == null ? 0 : bin.bytes()).sum();
+    long bytes = 0;
+    for (WriteBuffer bin : bins) {
+      bytes += bin == null ? 0 : bin.bytes();
+    }
+    return bytes;
+  }
+
+  @Override
+  long growthBytes() {
+    long bytes = 0;
+    for (WriteBuffer bin : bins) {
+      bytes += bin == null ? 0 : bin.length() + (long) INDEX_BYTES_PER_KEY * bin.count();
+    }
+    return bytes;
   }
 }

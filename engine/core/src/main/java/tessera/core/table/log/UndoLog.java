@@ -32,18 +32,17 @@ final class UndoLog {
   }
 
   /** Before a live record is changed or removed. */
-  void replacing(LogMap map, long found) {
-    byte[] slab = map.log().slab(found);
-    int size = LogRecord.size(slab, Log.offset(found));
+  void replacing(LogMap map, byte[] slab, int at) {
+    int size = LogRecord.size(slab, at);
     if (takes(map, size)) {
       long address = append(size);
-      System.arraycopy(slab, Log.offset(found), records.slab(address), Log.offset(address), size);
+      System.arraycopy(slab, at, records.slab(address), Log.offset(address), size);
     }
   }
 
   void clearing(LogMap map) {
     if (!whole && !givenUp) {
-      map.forEach(found -> replacing(map, found));
+      map.forEachRecord(/* withTombstones= */ true, (slab, at) -> replacing(map, slab, at));
       whole = true;
     }
   }
@@ -54,23 +53,7 @@ final class UndoLog {
       map.clear();
     }
     for (int i = addresses.size() - 1; i >= 0; i--) {
-      byte[] slab = records.slab(addresses.get(i));
-      int at = Log.offset(addresses.get(i));
-      int keyAt = LogRecord.keyAt(slab, at);
-      int keyLength = LogRecord.keyLength(slab, at);
-      if (LogRecord.state(slab, at) == LogRecord.REMOVAL) {
-        map.remove(slab, keyAt, keyLength);
-      } else {
-        long found = map.find(slab, keyAt, keyLength);
-        map.put(
-            found,
-            slab,
-            keyAt,
-            keyLength,
-            slab,
-            keyAt + keyLength,
-            LogRecord.valueLength(slab, at));
-      }
+      map.apply(records.slab(addresses.get(i)), Log.offset(addresses.get(i)));
     }
     return !givenUp;
   }

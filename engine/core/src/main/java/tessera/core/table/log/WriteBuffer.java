@@ -100,6 +100,13 @@ public final class WriteBuffer {
     count++;
   }
 
+  /** Copies a write that lacks its hash. */
+  void appendRecord(byte[] record, int at) {
+    long hash = LogMap.hash(record, LogRecord.keyAt(record, at), LogRecord.keyLength(record, at));
+    sink.writeInt(Integer.reverseBytes((int) hash));
+    append(record, at, LogRecord.size(record, at));
+  }
+
   /** After {@link #clear}, takes back the writes at the front of the array, and adds another's. */
   void refill(int frontLength, int frontCount, WriteBuffer other) {
     sink.reserve(frontLength);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 import tessera.api.ObjectTable;
@@ -106,12 +107,14 @@ public final class WriteCombiner<V> {
     return end + to - from;
   }
 
-  /** Applies the writes to a partition's frozen version. */
-  void commit(WriteBuffer buffer, LogMap frozen) {
+  /**
+   * Applies the writes to a partition's frozen version, in the order of each key's first.
+   *
+   * @param expect is first told how many keys there are
+   */
+  void commit(WriteBuffer buffer, Committer frozen, IntConsumer expect) {
     int keys = groupByKey(buffer);
-    if (keys > 0) {
-      frozen.expectWrites(LogIndex.shard(WriteBuffer.hash(buffer.array(), 0)), keys);
-    }
+    expect.accept(keys);
     for (int key = 0; key < keys; key++) {
       group.moveTo(buffer.array(), firsts[key]);
       group.commitTo(frozen);
@@ -274,28 +277,26 @@ public final class WriteCombiner<V> {
       return false;
     }
 
-    private void commitTo(LogMap frozen) {
+    private void commitTo(Committer frozen) {
       boolean put = isPut(replacement);
       if (updates == 0 && !put) {
         frozen.remove(writes, keyAt, keyLength);
         return;
       }
-      long found = frozen.find(writes, keyAt, keyLength);
-      boolean keepsOld = found != LogIndex.ABSENT && replacement == NONE;
+      boolean keepsOld = frozen.seek(writes, keyAt, keyLength) && replacement == NONE;
       if (updates == 0 || (updates == 1 && !put && !keepsOld)) {
         int only = put ? replacement : places[firstUpdate];
         int valueAt = WriteBuffer.valueAt(writes, only);
         int valueLength = WriteBuffer.valueLength(writes, only);
-        frozen.putIfChanged(found, writes, keyAt, keyLength, writes, valueAt, valueLength);
+        frozen.put(writes, valueAt, valueLength);
         return;
       }
       V merged = mergeUpdates();
       if (keepsOld) {
-        byte[] slab = frozen.log().slab(found);
-        merged = merge(TableCodecs.readValue(table, codec, slab, Log.offset(found)), merged);
+        merged = merge(TableCodecs.readValue(table, codec, frozen.bytes, frozen.at), merged);
       }
       encode(put ? merge(decode(replacement), merged) : merged);
-      frozen.putIfChanged(found, writes, keyAt, keyLength, encoded.array(), 0, encoded.length());
+      frozen.put(encoded.array(), 0, encoded.length());
     }
 
     /**

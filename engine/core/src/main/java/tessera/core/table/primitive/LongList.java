@@ -30,6 +30,11 @@ public final class LongList {
     size = 0;
   }
 
+  /** Gives up the room that it does not use. */
+  public void trim() {
+    values = Arrays.copyOf(values, Math.max(8, size));
+  }
+
   public long[] toArray() {
     return Arrays.copyOf(values, size);
   }

@@ -78,11 +78,11 @@ class RevertTest {
         put(key, value);
       }
     }
-    map.clean(chain.wantedTail());
+    map.clean();
   }
 
   private void put(byte[] key, byte[] value) {
-    map.put(map.find(key, 0, 1), key, 0, 1, value, 0, value.length);
+    map.put(LogRecord.LIVE, map.find(key, 0, 1), key, 0, 1, value, 0, value.length);
   }
 
   /** Also checks that the chain restores the map. */
@@ -99,9 +99,8 @@ class RevertTest {
       segments.add(bytes.toByteArray());
     }
     LogMap restored = new LogMap();
-    LogChain restoring = new LogChain(restored);
     for (byte[] segment : segments) {
-      restoring.restore(new ByteArrayInputStream(segment));
+      LogSegment.read(new ByteArrayInputStream(segment), 0, new LongList(), restored::apply);
     }
     assertThat(entriesOf(restored)).isEqualTo(entriesOf(map));
     return new Saved(entriesOf(map), segments);
@@ -109,10 +108,9 @@ class RevertTest {
 
   private static Map<Byte, String> entriesOf(LogMap map) {
     Map<Byte, String> entries = new TreeMap<>();
-    map.forEach(
-        address -> {
-          byte[] slab = map.log().slab(address);
-          int at = Log.offset(address);
+    map.forEachRecord(
+        /* withTombstones= */ true,
+        (slab, at) -> {
           byte[] value =
               Arrays.copyOfRange(slab, LogRecord.valueAt(slab, at), at + LogRecord.size(slab, at));
           entries.put(slab[LogRecord.keyAt(slab, at)], HexFormat.of().formatHex(value));

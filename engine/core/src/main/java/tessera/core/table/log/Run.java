@@ -1,0 +1,175 @@
+package tessera.core.table.log;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import tessera.core.input.LocalFile;
+import tessera.core.step.Aborted;
+import tessera.protocol.Failure;
+import tessera.protocol.WireException;
+
+/**
+ * {@link LogRecord}s in the unsigned order of their keys' bytes, in a temporary file. They lie in
+ * checksummed blocks, and those in <em>pieces</em> of a few megabytes. A piece never changes, and
+ * is saved as one segment. A run is complete once it has its last piece, and from then on any
+ * number of threads may read it.
+ *
+ * <p>Each run that a partition writes has the next <em>age</em>. One that is merged from others has
+ * the range of their ages.
+ */
+final class Run {
+  /** How much is read or written at once when a run is gone through in order. */
+  static final int CHUNK_BYTES = 64 << 10;
+
+  final long firstAge;
+  final long lastAge;
+  final List<Piece> pieces = new ArrayList<>();
+
+  private final TableMemory memory;
+  private final LocalFile file;
+
+  /** Its maker, and each snapshot that has yet to be written. */
+  private final AtomicInteger users = new AtomicInteger(1);
+
+  private long records;
+  private long blockBytes;
+  private long indexBytes;
+
+  Run(TableMemory memory, long firstAge, long lastAge) {
+    this.memory = memory;
+    this.firstAge = firstAge;
+    this.lastAge = lastAge;
+    file = memory.newFile();
+  }
+
+  long records() {
+    return records;
+  }
+
+  long blockBytes() {
+    return blockBytes;
+  }
+
+  /** What it takes of the heap. */
+  long indexBytes() {
+    return indexBytes;
+  }
+
+  boolean isComplete() {
+    return !pieces.isEmpty() && pieces.getLast().index.endsRun();
+  }
+
+  /** Whether it is, or is being, merged from that one. */
+  boolean covers(Run other) {
+    return firstAge <= other.firstAge && other.lastAge <= lastAge;
+  }
+
+  /** Writes blocks of the next piece. */
+  void append(byte[] blocks, int length) {
+    memory.takeDisk(length);
+    var _ = file.appendUnchecked(blocks, length);
+  }
+
+  /** Ends the piece whose blocks have been appended. */
+  void add(PieceIndex index) {
+    pieces.add(new Piece(index, blockBytes));
+    records += index.records();
+    blockBytes += index.blockBytes();
+    indexBytes += index.bytes();
+    if (index.endsRun()) {
+      file.endWriting();
+    }
+  }
+
+  /** Adds a saved piece, given its index and the rest of its segment. */
+  void restore(PieceIndex index, InputStream blocks) throws IOException {
+    byte[] chunk = new byte[Math.min(CHUNK_BYTES, index.blockBytes())];
+    for (int left = index.blockBytes(); left > 0; left -= chunk.length) {
+      int length = Math.min(left, chunk.length);
+      if (blocks.readNBytes(chunk, 0, length) < length) {
+        throw new WireException("a piece of a sorted run was cut short");
+      }
+      append(chunk, length);
+    }
+    add(index);
+  }
+
+  /** The piece that would have a key, in a complete run. */
+  int pieceOf(byte[] key, int at, int length) {
+    int low = 0;
+    for (int high = pieces.size() - 1; low < high; ) {
+      int middle = (low + high) >>> 1;
+      PieceIndex index = pieces.get(middle).index;
+      if (index.isBelowLimit(index.blocks() - 1, key, at, length)) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low;
+  }
+
+  /** Adds a user, unless the file has been deleted. */
+  boolean retain() {
+    return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
+  /** The last user deletes the file. Callable from any thread. */
+  void release() {
+    if (users.decrementAndGet() == 0) {
+      memory.freeDisk(file.bytes());
+      file.close();
+    }
+  }
+
+  /** Some consecutive blocks of the run. */
+  final class Piece {
+    final PieceIndex index;
+    private final long position;
+
+    private Piece(PieceIndex index, long position) {
+      this.index = index;
+      this.position = position;
+    }
+
+    Run run() {
+      return Run.this;
+    }
+
+    /** Returns an array that begins with these blocks: the buffer, unless that is too short. */
+    byte[] read(int first, int end, byte[] buffer) {
+      int length = index.startOf(end) - index.startOf(first);
+      byte[] into = buffer.length < length ? new byte[length] : buffer;
+      file.readUnchecked(position + index.startOf(first), into, length);
+      if (!index.matches(first, end, into)) {
+        throw file.damaged();
+      }
+      return into;
+    }
+
+    /** Writes it as a segment. */
+    void save(OutputStream out) throws IOException {
+      index.write(out);
+      byte[] buffer = {};
+      for (int first = 0, end; first < index.blocks(); first = end) {
+        end = index.endOfBlocks(first, CHUNK_BYTES);
+        // The writer of an ended epoch may still be running.
+        if (!retain()) {
+          throw new Aborted();
+        }
+        try {
+          buffer = read(first, end, buffer);
+        } catch (LocalFile.DiskException e) {
+          // As an I/O error it would be taken for a holder's, and the write repeated for ever.
+          throw new Failure.At("saving a table", e);
+        } finally {
+          release();
+        }
+        out.write(buffer, 0, index.startOf(end) - index.startOf(first));
+      }
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package tessera.core.table.log;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tessera.protocol.WireException;
+
+/**
+ * The {@link Run}s of one partition, as in a size-tiered log-structured merge tree. A record holds
+ * a key's whole value or its tombstone, so the newest run that has the key decides.
+ *
+ * <p>Neighbouring runs are merged a piece at a time, at commits, in proportion to what those write.
+ * So no round and no checkpoint pays for a whole merge. Its pieces are saved as they are made, and
+ * it goes on after a restore. Reads see the merged run only once it is complete.
+ */
+final class Runs {
+  /** The newest runs are merged once they are this many times as large as the oldest of them. */
+  private static final int GROWTH = 6;
+
+  /** How many bytes may be merged for each that was written. */
+  private static final int MERGING_RATE = 8;
+
+  private final TableMemory memory;
+
+  /** The oldest first. */
+  private final List<Run> complete = new ArrayList<>();
+
+  /** Those that are being written, the oldest first. */
+  private final List<Run> growing = new ArrayList<>();
+
+  private long nextAge;
+
+  /** How much more may be merged now. */
+  private long creditBytes;
+
+  private volatile long indexBytes;
+
+  Runs(TableMemory memory) {
+    this.memory = memory;
+  }
+
+  boolean isEmpty() {
+    return complete.isEmpty();
+  }
+
+  Run newest() {
+    return complete.getLast();
+  }
+
+  boolean has(Run run) {
+    return complete.contains(run) || growing.contains(run);
+  }
+
+  long bytes() {
+    return indexBytes;
+  }
+
+  /** All that a checkpoint must hold. Those of one run are in order. */
+  List<Run.Piece> pieces() {
+    return all().flatMap(run -> run.pieces.stream()).toList();
+  }
+
+  /** Begins the next run. */
+  RunWriter begin() {
+    growing.add(new Run(memory, nextAge, nextAge));
+    nextAge++;
+    return new RunWriter(growing.getLast(), memory, /* filtered= */ true);
+  }
+
+  /**
+   * Completes the run that was just begun.
+   *
+   * @param hasAll whether it has every entry of the partition
+   */
+  void finish(RunWriter writer, boolean hasAll) {
+    writer.finish();
+    Run run = growing.removeLast();
+    if (hasAll) {
+      clear();
+    }
+    complete.add(run);
+    creditBytes += MERGING_RATE * run.blockBytes();
+    measure();
+  }
+
+  void clear() {
+    all().forEach(Run::release);
+    complete.clear();
+    growing.clear();
+    creditBytes = 0;
+    measure();
+  }
+
+  /** The run of a saved piece. */
+  Run restoring(PieceIndex index) {
+    for (Run run : growing) {
+      if (run.firstAge == index.firstAge() && run.lastAge == index.lastAge()) {
+        return run;
+      }
+    }
+    growing.add(new Run(memory, index.firstAge(), index.lastAge()));
+    nextAge = Math.max(nextAge, index.lastAge() + 1);
+    return growing.getLast();
+  }
+
+  /** All saved pieces have been added to their runs. */
+  void restored() {
+    growing.sort(Comparator.comparingLong(run -> run.firstAge));
+    growing.stream().filter(Run::isComplete).forEach(complete::add);
+    growing.removeIf(Run::isComplete);
+    for (Run merged : growing) {
+      if (inputsOf(merged).size() < 2) {
+        throw new WireException("a saved run lacks its last piece");
+      }
+    }
+    measure();
+  }
+
+  /** The records of every run. The first of each key is the one that counts. */
+  MergedCursor readAll() {
+    return new MergedCursor(cursorsOf(complete));
+  }
+
+  Lookup lookup() {
+    return new Lookup(cursorsOf(complete));
+  }
+
+  /** Finds single keys, for one thread, until the runs change. It is quickest if they ascend. */
+  static final class Lookup {
+    private final List<RunCursor> cursors;
+
+    private Lookup(List<RunCursor> cursors) {
+      this.cursors = cursors;
+    }
+
+    /** A cursor at the key's value, if it has one. See {@link RunCursor#find}. */
+    @Nullable RecordCursor find(byte[] key, int at, int length) {
+      long hash = LogMap.hash(key, at, length);
+      for (int i = 0; i < cursors.size(); i++) {
+        RunCursor cursor = cursors.get(i);
+        if (cursor.find(key, at, length, hash)) {
+          return LogRecord.isTombstone(cursor.bytes, cursor.at) ? null : cursor;
+        }
+      }
+      return null;
+    }
+
+    void rewind() {
+      cursors.forEach(RunCursor::rewind);
+    }
+  }
+
+  /**
+   * Merges what is due after a commit. The newest merge goes first, since it is the shortest.
+   *
+   * @param loggedBytes what the commit has added to the recent writes
+   * @param entries how many the partition has
+   * @param sparesNewest whether the newest run must stay as it is
+   */
+  void merge(long loggedBytes, long entries, boolean sparesNewest) {
+    // A table that is no longer written still gets there.
+    creditBytes += MERGING_RATE * loggedBytes + memory.blockBytes();
+    while (creditBytes > 0) {
+      beginMerge(entries, complete.size() - (sparesNewest ? 1 : 0));
+      if (growing.isEmpty()) {
+        creditBytes = 0;
+      } else {
+        mergePiece(growing.getLast());
+        measure();
+      }
+    }
+  }
+
+  /**
+   * Of the runs that are in no merge, takes all if a third of the records are dead. Otherwise takes
+   * as many of the newest as are worth it.
+   */
+  private void beginMerge(long entries, int end) {
+    long records = 0;
+    for (Run run : complete) {
+      records += run.records();
+    }
+    int first = growing.isEmpty() && records > entries + entries / 2 ? 0 : end;
+    long bytes = 0;
+    for (int each = end - 1; each >= 0; each--) {
+      Run run = complete.get(each);
+      if (!growing.isEmpty() && run.lastAge <= growing.getLast().lastAge) {
+        break;
+      }
+      bytes += run.blockBytes();
+      if (GROWTH * run.blockBytes() <= bytes) {
+        first = Math.min(first, each);
+      }
+    }
+    if (end - first >= 2) {
+      growing.add(new Run(memory, complete.get(first).firstAge, complete.get(end - 1).lastAge));
+    }
+  }
+
+  private void mergePiece(Run merged) {
+    List<Run> inputs = inputsOf(merged);
+    boolean isOldest = inputs.getFirst().equals(complete.getFirst());
+    List<RunCursor> cursors = cursorsOf(inputs);
+    if (!merged.pieces.isEmpty()) {
+      byte[] limit = merged.pieces.getLast().index.limit();
+      cursors.forEach(cursor -> cursor.skipTo(limit));
+    }
+    RunWriter writer = new RunWriter(merged, memory, /* filtered= */ true);
+    for (MergedCursor records = new MergedCursor(cursors); records.nextKey(); ) {
+      if (!isOldest || !LogRecord.isTombstone(records.bytes, records.at)) {
+        if (writer.endsPieceBefore(records.bytes, records.keyAt(), records.keyLength())) {
+          return;
+        }
+        writer.add(records.bytes, records.at);
+      }
+      creditBytes -= LogRecord.size(records.bytes, records.at);
+    }
+    writer.finish();
+    growing.remove(merged);
+    complete.add(complete.indexOf(inputs.getFirst()), merged);
+    complete.removeAll(inputs);
+    inputs.forEach(Run::release);
+  }
+
+  private List<Run> inputsOf(Run merged) {
+    return complete.stream().filter(merged::covers).toList();
+  }
+
+  /** The newest first. */
+  private static List<RunCursor> cursorsOf(List<Run> runs) {
+    List<RunCursor> cursors = new ArrayList<>(runs.size());
+    for (Run run : runs.reversed()) {
+      cursors.add(new RunCursor(run));
+    }
+    return cursors;
+  }
+
+  private Stream<Run> all() {
+    return Stream.concat(complete.stream(), growing.stream());
+  }
+
+  private void measure() {
+    indexBytes = all().mapToLong(Run::indexBytes).sum();
+  }
+}

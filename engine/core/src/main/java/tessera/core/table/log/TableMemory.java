@@ -1,0 +1,137 @@
+package tessera.core.table.log;
+
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+
+/**
+ * How much of one worker's heap a job's hashed tables take together, and the sizes that follow from
+ * how much they may. While they are within that limit none of them uses the disk. Safe for any
+ * thread.
+ */
+public final class TableMemory {
+  /** Spilled partitions have this fraction of the limit for recent writes, and for pending ones. */
+  private static final int SHARE_FRACTION = 4;
+
+  /** Clients wait while a serving job's new run is saved. */
+  private static final int MAX_SERVING_SHARE_BYTES = 16 << 20;
+
+  // The collector divides the heap into about so many regions, of a power of two bytes.
+  private static final int REGIONS = 2048;
+  private static final int MIN_REGION_BYTES = 1 << 20;
+  private static final int MAX_REGION_BYTES = 32 << 20;
+
+  private static final int MAX_SORT_BYTES = 16 << 20;
+  private static final int MAX_PIECE_BYTES = 8 << 20;
+  private static final int MAX_BLOCK_BYTES = 4 << 10;
+  private static final int MAX_FAN_IN = 64;
+
+  /** The free space is looked at each time that so much more has been written. */
+  private static final long DISK_CHECK_BYTES = 16 << 20;
+
+  /** Its runs, as much again while they are merged, and three workers' checkpoints. */
+  private static final int DISK_FACTOR = 5;
+
+  private final Optional<LocalFiles> files;
+  private final boolean serves;
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final AtomicLong diskBytes = new AtomicLong();
+  private final AtomicLong writtenBytes = new AtomicLong();
+  private final AtomicInteger spilledPartitions = new AtomicInteger();
+  private volatile long limitBytes = Long.MAX_VALUE / 2;
+  private volatile long regionBytes = MIN_REGION_BYTES;
+  private volatile int ownedPartitions = 1;
+
+  /** Without files there is no limit. */
+  public TableMemory(Optional<LocalFiles> files, boolean serves) {
+    this.files = files;
+    this.serves = serves;
+  }
+
+  /** An epoch begins, in which the worker has this heap and so many partitions of each table. */
+  public void resize(long heapBytes, int partitions) {
+    if (files.isPresent()) {
+      long usable = files.get().tableHeapBytes(heapBytes);
+      // A serving job also keeps what it derives from its tables, and its clients' requests.
+      limitBytes = serves ? usable / 3 * 2 : usable;
+    }
+    long region = Math.clamp(heapBytes / REGIONS, MIN_REGION_BYTES, MAX_REGION_BYTES);
+    regionBytes = Long.highestOneBit(2 * region - 1);
+    ownedPartitions = Math.max(1, partitions);
+  }
+
+  /**
+   * The most that the heap loses beside so many bytes that lie in one array for each shard. An
+   * array of half a region or more takes whole regions, so one of a power of two bytes may take
+   * twice its size.
+   */
+  long wasteOf(long bytes) {
+    long most = LogIndex.SHARDS * regionBytes;
+    // Shards double one by one, so some are that large while their mean is half as much.
+    return bytes < most / 4 ? 0 : Math.min(bytes, most);
+  }
+
+  void add(long bytes) {
+    if (bytes != 0) {
+      heldBytes.addAndGet(bytes);
+    }
+  }
+
+  void addSpilledPartitions(int count) {
+    spilledPartitions.addAndGet(count);
+  }
+
+  boolean isOverLimit() {
+    return heldBytes.get() > limitBytes;
+  }
+
+  /** Whether there is no room even for the moment that a commit takes. */
+  boolean isFarOverLimit() {
+    return heldBytes.get() > limitBytes + limitBytes / 8;
+  }
+
+  /** What a spilled partition may keep of recent writes, and as much again of pending ones. */
+  long shareBytes() {
+    long even = limitBytes / SHARE_FRACTION / Math.max(ownedPartitions, spilledPartitions.get());
+    return serves ? Math.min(even, MAX_SERVING_SHARE_BYTES) : even;
+  }
+
+  int sortBytes() {
+    // A nearly full heap has few free regions in a row.
+    return (int) Math.min(shareBytes() / 2, MAX_SORT_BYTES);
+  }
+
+  int pieceBytes() {
+    return (int) Math.min(limitBytes / 32, MAX_PIECE_BYTES);
+  }
+
+  int blockBytes() {
+    return Math.clamp(limitBytes / 1024, 1, MAX_BLOCK_BYTES);
+  }
+
+  /** How many runs of pending writes are merged at once. */
+  int fanIn() {
+    return Math.clamp(limitBytes >> 20, 3, MAX_FAN_IN);
+  }
+
+  LocalFile newFile() {
+    return files.orElseThrow().create();
+  }
+
+  /** Before runs take so much more of the disk. Throws if that is too full. */
+  void takeDisk(long bytes) {
+    long taken = diskBytes.addAndGet(bytes);
+    if (writtenBytes.getAndAdd(bytes) % DISK_CHECK_BYTES + bytes >= DISK_CHECK_BYTES) {
+      String need =
+          "tables that outgrew memory have %d MiB there so far, which with their merges and checkpoints need up to %d MiB"
+              .formatted(Math.ceilDiv(taken, 1 << 20), Math.ceilDiv(DISK_FACTOR * taken, 1 << 20));
+      files.orElseThrow().requireRoom(bytes, need);
+    }
+  }
+
+  void freeDisk(long bytes) {
+    diskBytes.addAndGet(-bytes);
+  }
+}

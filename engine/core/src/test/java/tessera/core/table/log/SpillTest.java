@@ -1,0 +1,427 @@
+package tessera.core.table.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import tessera.api.Codec;
+import tessera.api.Lifetime;
+import tessera.api.Merge;
+import tessera.api.ObjectTable;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.input.MemoryDisk;
+import tessera.core.job.Arguments;
+import tessera.core.job.Declarations;
+import tessera.core.step.Snapshot;
+import tessera.core.table.SavedChain;
+import tessera.core.table.primitive.Merger;
+
+/**
+ * A partition with little memory behaves as one with ample memory does, and so do its checkpoints.
+ */
+class SpillTest {
+  private static final Merger SUM = Merger.ofLongs("tested", Merge.sum());
+  private static final ObjectTable<String, String> TEXTS = declareTexts();
+
+  private final Disk disk = new Disk();
+
+  /** One kind of partition, with keys and values that are made from numbers. */
+  private interface Subject {
+    LogPartition partition();
+
+    void write(int operation, int key, int value);
+
+    Object read(int key);
+
+    Map<Object, Object> entries();
+
+    Map<Object, Object> changes();
+  }
+
+  private record Numbers(HashedPartition partition, int width) implements Subject {
+    Numbers(int width, Lifetime lifetime, TableMemory memory) {
+      this(new HashedPartition(SUM, width, lifetime, 1 << 10, memory), width);
+    }
+
+    @Override
+    public void write(int operation, int key, int value) {
+      long[] entry = new long[1 + width];
+      entry[0] = key;
+      entry[1 + value % width] = value;
+      switch (operation) {
+        case WriteBuffer.UPDATE -> partition.merge(entry, 1);
+        case WriteBuffer.PUT -> partition.put(entry, 1);
+        default -> partition.remove(entry, 1);
+      }
+    }
+
+    @Override
+    public Object read(int key) {
+      long[] value = new long[width];
+      byte[] answer = new byte[1 + width * Long.BYTES];
+      partition.readAll(new long[] {key}, 0, 1, answer);
+      long[] last = new long[1];
+      return List.of(
+          partition.read(key, value, 0),
+          rowOf(value, 0),
+          partition.get(key),
+          partition.contains(key),
+          partition.readSlice(key, width - 1, last),
+          last[0],
+          ByteBuffer.wrap(answer));
+    }
+
+    @Override
+    public Map<Object, Object> entries() {
+      Map<Object, Object> all = new HashMap<>();
+      partition.forEach((key, values, at) -> addOnce(all, key, rowOf(values, at)));
+      return all;
+    }
+
+    @Override
+    public Map<Object, Object> changes() {
+      Map<Object, Object> all = new HashMap<>();
+      if (width == 1) {
+        partition.forEachChanged((key, values, at) -> addOnce(all, key, values[at]));
+      }
+      return all;
+    }
+
+    private List<Long> rowOf(long[] values, int at) {
+      return IntStream.range(at, at + width).mapToObj(i -> values[i]).toList();
+    }
+  }
+
+  private record Texts(ObjectPartition<String, String> partition) implements Subject {
+    Texts(TableMemory memory) {
+      this(new ObjectPartition<>(TEXTS, 1 << 10, memory));
+    }
+
+    /** Some are empty, and some long; many are prefixes of others, or end in zeros. */
+    private static String keyOf(int key) {
+      return "http://example/".repeat(key % 7 == 6 ? 20 : key % 7 / 3)
+          + Integer.toString(key / 7, 3).replace('0', '\0').substring(key == 0 ? 1 : 0)
+          + "\u00ff".repeat(key % 7 % 3);
+    }
+
+    @Override
+    public void write(int operation, int key, int value) {
+      WriteBuffer writes = new WriteBuffer();
+      writes.add(TEXTS, operation, keyOf(key), "v".repeat(value == 7 ? 400 : value));
+      partition.receive(writes.array(), 0, writes.length());
+    }
+
+    @Override
+    public Object read(int key) {
+      byte[] encoded = Codec.STRING.encode(keyOf(key));
+      KeyBatch batch = new KeyBatch(1);
+      batch.setBytes(encoded);
+      batch.add(0, encoded.length);
+      List<Object> found = new ArrayList<>();
+      partition.getAll(
+          batch,
+          (_, bytes, at, length) ->
+              found.add(bytes == null ? 0 : ByteBuffer.wrap(bytes, at, length)));
+      found.add(partition.get(encoded));
+      found.add(partition.getEncoded(encoded, 0, encoded.length));
+      return found;
+    }
+
+    @Override
+    public Map<Object, Object> entries() {
+      Map<Object, Object> all = new HashMap<>();
+      partition.forEach((key, value) -> addOnce(all, key, value));
+      return all;
+    }
+
+    @Override
+    public Map<Object, Object> changes() {
+      return Map.of();
+    }
+  }
+
+  /** A partition and its checkpoints, as a worker and its leader have them. */
+  private static final class Saved {
+    private final Function<TableMemory, Subject> make;
+    private Subject subject;
+    private SavedChain chain = new SavedChain();
+    private boolean lasting;
+
+    /** The two latest checkpoints, the latest first. */
+    private final List<Checkpoint> checkpoints = new ArrayList<>();
+
+    private record Checkpoint(List<byte[]> segments, boolean lasting) {}
+
+    Saved(Function<TableMemory, Subject> make, TableMemory memory) {
+      this.make = make;
+      subject = make.apply(memory);
+    }
+
+    /** Returns how many bytes that took. */
+    long save(List<Integer> renewed, boolean undoable) {
+      List<Snapshot> snapshots = new ArrayList<>();
+      renewed.forEach(position -> snapshots.add(subject.partition().renew(0, 0, position)));
+      snapshots.addAll(subject.partition().snapshots(0, 0));
+      long written = 0;
+      for (Snapshot snapshot : snapshots) {
+        int bytes = chain.save(snapshot);
+        lasting = bytes > 0 ? snapshot.lasting() : lasting;
+        written += bytes;
+      }
+      subject.partition().mark(undoable);
+      checkpoints.addFirst(new Checkpoint(List.copyOf(chain.segments), lasting));
+      checkpoints.subList(Math.min(2, checkpoints.size()), checkpoints.size()).clear();
+      return written;
+    }
+
+    void recover(int age, boolean keeps, TableMemory memory, boolean undoable) throws IOException {
+      Checkpoint from = checkpoints.get(age);
+      if (!keeps || !subject.partition().revert(age)) {
+        subject.partition().release();
+        subject = make.apply(memory);
+        for (byte[] segment : from.segments) {
+          subject.partition().restore(new ByteArrayInputStream(segment));
+        }
+      }
+      subject.partition().mark(undoable);
+      checkpoints.clear();
+      checkpoints.add(from);
+      chain = new SavedChain();
+      chain.segments.addAll(from.lasting ? from.segments : List.of());
+      lasting = from.lasting;
+    }
+  }
+
+  private static final class Disk extends MemoryDisk {
+    private int openFiles;
+    private long writtenBytes;
+    private long freeBytes = Long.MAX_VALUE;
+    private boolean flipsABit;
+
+    @Override
+    public File create() {
+      File file = super.create();
+      openFiles++;
+      return new File() {
+        @Override
+        public void write(long position, ByteBuffer from) throws IOException {
+          writtenBytes += from.remaining();
+          file.write(position, from);
+        }
+
+        @Override
+        public void read(long position, ByteBuffer into) throws IOException {
+          file.read(position, into);
+          into.put(0, (byte) (into.get(0) ^ (flipsABit ? 1 : 0)));
+        }
+
+        @Override
+        public void close() {
+          openFiles--;
+        }
+      };
+    }
+
+    @Override
+    public long tableHeapBytes(long heapBytes) {
+      return heapBytes;
+    }
+
+    @Override
+    public long freeBytes() {
+      return freeBytes;
+    }
+  }
+
+  static IntStream seeds() {
+    return IntStream.range(0, Integer.getInteger("spills", 60));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void spillingChangesNothingThatAJobCanSee(int seed) throws IOException {
+    Random random = new Random(seed * 0x9e3779b97f4a7c15L);
+    Function<TableMemory, Subject> make =
+        switch (seed % 5) {
+          case 0 -> memory -> new Numbers(1, Lifetime.JOB, memory);
+          case 1 -> memory -> new Numbers(1, Lifetime.ROUND, memory);
+          case 2 -> memory -> new Numbers(seed % 2 == 0 ? 3 : 40, Lifetime.JOB, memory);
+          default -> Texts::new;
+        };
+    boolean undoable = random.nextBoolean();
+    int keys = 20 << random.nextInt(7);
+    Saved model = new Saved(make, ample());
+    int limit = 1 << random.nextInt(8, 17);
+    Saved tested = new Saved(make, limitedTo(limit));
+    for (int round = 0; round < 150; round++) {
+      List<Subject> both = List.of(model.subject, tested.subject);
+      write(random, keys, both);
+      int probed = random.nextInt(keys);
+      assertThat(tested.subject.read(probed)).isEqualTo(model.subject.read(probed));
+      if (random.nextInt(10) > 0) {
+        both.forEach(each -> each.partition().commit());
+        checkSame(model.subject, tested.subject, random, keys);
+        if (random.nextBoolean()) {
+          model.save(List.of(), undoable);
+          tested.save(
+              IntStream.range(0, tested.chain.segments.size())
+                  .filter(_ -> random.nextInt(20) == 0)
+                  .boxed()
+                  .toList(),
+              undoable);
+        }
+      }
+      if (random.nextInt(6) == 0 && !model.checkpoints.isEmpty()) {
+        int age = random.nextInt(model.checkpoints.size());
+        model.recover(age, /* keeps= */ false, ample(), undoable);
+        tested.recover(age, random.nextInt(3) > 0, limitedTo(1 << random.nextInt(8, 20)), undoable);
+        checkSame(model.subject, tested.subject, random, keys);
+      }
+    }
+    tested.subject.partition().release();
+    assertThat(disk.writtenBytes > 0 || limit > 2 << 10).as("it spilled, or may have fit").isTrue();
+    assertThat(disk.openFiles).isZero();
+  }
+
+  private static void write(Random random, int keys, List<Subject> subjects) {
+    boolean clears = random.nextInt(40) == 0;
+    boolean keeps = random.nextInt(5) > 0;
+    for (Subject subject : subjects) {
+      if (clears) {
+        subject.partition().clear();
+      } else if (keeps) {
+        subject.partition().keep();
+      }
+    }
+    int removals = random.nextInt(8) == 0 ? 9 : 2;
+    for (int left = random.nextInt(random.nextInt(5) == 0 ? keys : 8); left > 0; left--) {
+      int operation =
+          random.nextInt(10) < removals
+              ? WriteBuffer.REMOVE
+              : random.nextInt(4) == 0 ? WriteBuffer.PUT : WriteBuffer.UPDATE;
+      int key = random.nextInt(random.nextInt(4) == 0 ? 10 : keys);
+      int value = random.nextInt(20);
+      subjects.forEach(each -> each.write(operation, key, value));
+    }
+  }
+
+  private static void checkSame(Subject model, Subject tested, Random random, int keys) {
+    assertThat(tested.partition().size()).isEqualTo(model.partition().size());
+    assertThat(tested.entries().equals(model.entries())).as("the same entries").isTrue();
+    assertThat(tested.changes().equals(model.changes())).as("the same changes").isTrue();
+    random.ints(5, 0, keys).forEach(key -> assertThat(tested.read(key)).isEqualTo(model.read(key)));
+  }
+
+  @Test
+  void tableThatFitsUsesNoFile() {
+    Subject numbers = new Numbers(1, Lifetime.JOB, limitedTo(8 << 20));
+    fill(numbers, 0, 50_000);
+    assertThat(disk.writtenBytes).isZero();
+  }
+
+  @Test
+  void growingTableTakesUnderTwoBytesAKeyAndNoCheckpointSavesMuchOfIt() {
+    int limit = 256 << 10;
+    int keys = 600_000;
+    Saved saved = new Saved(Texts::new, limitedTo(limit));
+    long most = 0;
+    long total = 0;
+    for (int first = 0; first < keys; first += 200) {
+      for (int key = first; key < first + 200; key++) {
+        saved.subject.write(WriteBuffer.PUT, 7 * key + 3, 10);
+      }
+      saved.subject.partition().commit();
+      long bytes = saved.save(List.of(), /* undoable= */ true);
+      most = Math.max(most, bytes);
+      total += bytes;
+    }
+    assertThat(saved.subject.partition().size()).isEqualTo(keys);
+    assertThat(saved.subject.partition().bytes()).isLessThan(2L * keys + limit);
+    assertThat(most).isLessThan(saved.chain.bytes() / 20);
+    assertThat(total).isLessThan(8 * saved.chain.bytes());
+  }
+
+  @Test
+  void overwrittenAndRemovedEntriesGiveTheirDiskBack() {
+    Saved saved = new Saved(memory -> new Numbers(1, Lifetime.JOB, memory), limitedTo(64 << 10));
+    for (int round = 0; round < 400; round++) {
+      for (int key = 500 * round; key < 500 * (round + 1); key++) {
+        saved.subject.write(WriteBuffer.REMOVE, key - 10_000, 0);
+      }
+      fill(saved.subject, 500 * round, 500 * (round + 1));
+      saved.save(List.of(), /* undoable= */ false);
+    }
+    assertThat(saved.chain.bytes()).isLessThan(4L * 10_000 * LogRecord.sizeFor(8, 8));
+  }
+
+  @Test
+  void damagedBlockIsNeitherReadNorSaved() {
+    Subject numbers = new Numbers(1, Lifetime.JOB, limitedTo(4 << 10));
+    fill(numbers, 0, 1000);
+    disk.flipsABit = true;
+    assertThatThrownBy(() -> numbers.read(1)).isInstanceOf(LocalFile.DiskException.class);
+    assertThatThrownBy(() -> numbers.partition().snapshots(0, 0).forEach(SavedChain::bytesOf))
+        .hasCauseInstanceOf(LocalFile.DiskException.class);
+  }
+
+  @Test
+  void fullDiskSaysHowMuchTheTablesNeed() {
+    disk.freeBytes = 100 << 20;
+    Subject rows = new Numbers(1000, Lifetime.JOB, limitedTo(4 << 20));
+    assertThatThrownBy(() -> fill(rows, 0, 3000))
+        .hasMessageContaining("100 MiB are free")
+        .hasMessageMatching(".* have \\d+ MiB there so far, .* need up to \\d+ MiB; .*");
+  }
+
+  private static void fill(Subject subject, int from, int to) {
+    IntStream.range(from, to).forEach(key -> subject.write(WriteBuffer.UPDATE, key, 1));
+    subject.partition().commit();
+  }
+
+  private static void addOnce(Map<Object, Object> entries, Object key, Object value) {
+    if (entries.put(key, value) != null) {
+      throw new AssertionError(key + " was visited twice");
+    }
+  }
+
+  private static TableMemory ample() {
+    return new TableMemory(Optional.empty(), /* serves= */ false);
+  }
+
+  private TableMemory limitedTo(int bytes) {
+    TableMemory memory = new TableMemory(Optional.of(new LocalFiles(disk)), /* serves= */ false);
+    memory.resize(bytes, 1);
+    return memory;
+  }
+
+  /** A merge adds lengths. */
+  @SuppressWarnings("unchecked") // It is declared here.
+  private static ObjectTable<String, String> declareTexts() {
+    Declarations job =
+        Declarations.of(
+            (tables, _) -> {
+              tables.objects(
+                  "texts",
+                  Codec.STRING,
+                  Codec.STRING,
+                  (a, b) -> "v".repeat((a.length() + b.length()) % 500));
+              return _ -> {};
+            },
+            new Arguments(List.of(), "/"));
+    return (ObjectTable<String, String>) job.allTables().getFirst();
+  }
+}
