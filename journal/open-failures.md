@@ -10,8 +10,8 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - **Seen once:** under notice, `graph export` waited 25 s for one partition.
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
 - **Seen once:** after `--from-store` on fewer workers, the first job that published took 19 s in place of 4.
-- **Seen** in [the check under load](measurements/copies-under-load.md): a second `drain` of a dead worker exits with 2, though the first worked. A serving job's `lost_seconds` once said 0.3 for a stall of 7.2 s. `bad_copy` events repeat about 190 times a second while the only holder is away. By reading, a cut-off worker that was drained under a leader that never heard it gets work again when it returns.
-- A submission that waits for the store to have its record is not refused after 150 s, and its job runs meanwhile. `status` shows a table as `older` while the record of its copy waits for the store.
+- By reading, in [the check under load](measurements/copies-under-load.md): a cut-off worker that was drained under a leader that never heard it gets work again when it returns.
+- If the store fails just as a job is recorded, its submission waits without limit, and the job runs meanwhile. `status` shows a table as `older` while the record of its copy waits for the store.
 - **Seen** in the simulator: if one worker is starved a hundredfold just as another gets notice, the move [misses a grace of 25 s](bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains), and ends as an ordinary recovery.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.

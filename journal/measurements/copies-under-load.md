@@ -25,6 +25,8 @@ Not run: a change of leader during a load; the other scenarios of `copies.py`, `
 
 ## Left open
 
+The repeated `drain`, the first checkpoint's time and the repeated events have since been mended; see `ThreeDisksTest` and `ServingStallTest`.
+
 - A second `drain` of a dead worker exits with 2, though the first worked, and so would one whose reply was lost. A fix must record the name, and `DrainedMeansUnneeded` must then allow the repeat.
 - By reading: a leader that never heard a lost worker does not record its process as drained. If it was only cut off, it gets work again when it returns.
 - A serving job's `lost_seconds` leaves out the 3 s in which silence is noticed, as documented. Once it also left out 3.6 s that the first checkpoint took: clients waited 7.2 s, and it said 0.3.
