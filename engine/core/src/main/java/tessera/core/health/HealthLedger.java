@@ -70,7 +70,10 @@ public final class HealthLedger {
   /** One sample of a disk varies widely with its mix of requests, so the median is of averages. */
   private static final double DISK_AVERAGE_DECAY = 0.97;
 
-  /** The least work in those averages, so that a few stray small writes do not set them. */
+  /** One sample of a processor may have met a compiler or a collection. */
+  private static final double PROCESSOR_AVERAGE_DECAY = 0.6;
+
+  /** The least work in a disk's averages, so that a few stray small writes do not set them. */
   private static final double LEAST_DISK_MIB = 8;
 
   /**
@@ -97,6 +100,7 @@ public final class HealthLedger {
     boolean inEpoch;
     Sample sample = Sample.NONE;
     long sampleTick = -FRESH_TICKS;
+    double recentProcessorCost = 1;
     double recentDiskSeconds;
     double recentDiskMib;
     boolean outlier;
@@ -126,6 +130,12 @@ public final class HealthLedger {
       sampleTick = now;
       if (latest.busy(Resource.PROCESSOR) >= Sample.MIN_BUSY) {
         usualCost[Resource.PROCESSOR.ordinal()] = latest.cost(Resource.PROCESSOR);
+        // The shares of time are averaged, so that one pause weighs little.
+        double share = latest.contended() ? 1 : 1 / latest.cost(Resource.PROCESSOR);
+        recentProcessorCost =
+            1
+                / (PROCESSOR_AVERAGE_DECAY / recentProcessorCost
+                    + (1 - PROCESSOR_AVERAGE_DECAY) * share);
       }
       if (latest.busy(Resource.LINK) >= Sample.MIN_BUSY) {
         int link = Resource.LINK.ordinal();
@@ -265,6 +275,16 @@ public final class HealthLedger {
   /** The worker could not write a copy of a saved file to its disk, or took too long. */
   public void copyFailed(Member worker) {
     machine(worker).avoidance.failed(now(), FIRST_BACKOFF_TICKS);
+  }
+
+  /**
+   * How long each worker has lately waited for a given processor time, where the median takes 1.
+   */
+  public ToDoubleFunction<Member> processorSlowness(List<Member> workers) {
+    ToDoubleFunction<Member> cost =
+        each -> find(each).map(it -> it.recentProcessorCost).orElse(1.0);
+    double usual = median(workers, cost);
+    return each -> cost.applyAsDouble(each) / usual;
   }
 
   /** Why a worker has been named slow, until its back-off ends. */

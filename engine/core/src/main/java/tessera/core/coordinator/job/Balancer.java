@@ -25,7 +25,7 @@ import tessera.protocol.Member;
  * has.
  *
  * <p>A short job cannot wait for much evidence. But preparing costs little, so a large gain is
- * proposed after two windows, and the rounds that run meanwhile show whether it {@link #stillPays}.
+ * proposed after two windows, and the rounds that run meanwhile show whether it still pays.
  */
 final class Balancer {
   private static final Logger LOG = LoggerFactory.getLogger(Balancer.class);
@@ -38,6 +38,9 @@ final class Balancer {
 
   /** If the rounds that remain are known, a gain is trusted for this many times its age. */
   private static final double TRUST = 8;
+
+  /** Rounds that take longer than so many times their work wait for something else. */
+  private static final double MAX_STRETCH = 2;
 
   /** A pause makes a serving job's clients wait, so it counts so many times. */
   private static final double SERVING_PAUSE_WEIGHT = 4;
@@ -57,15 +60,24 @@ final class Balancer {
   /** No more of a worker's room is filled with tables, since the load needs some too. */
   private static final double MAX_ROOM = 0.5;
 
+  /** Whether to pause for a move that is being prepared. */
+  enum Verdict {
+    PAYS,
+    NOT_YET_KNOWN,
+    WILL_NOT_PAY
+  }
+
   /**
    * What a move would bring, in seconds.
    *
-   * @param gain in each round
+   * @param gain in each round, by the worst window
+   * @param likelyGain the same by the median paces
    * @param preparing how long that takes, beside the rounds
    * @param delay by how much it holds those up
    * @param pause for how long no round runs
    */
-  private record Forecast(int[] owners, double gain, double preparing, double delay, double pause) {
+  private record Forecast(
+      int[] owners, double gain, double likelyGain, double preparing, double delay, double pause) {
     double cost() {
       return delay + pause;
     }
@@ -81,6 +93,9 @@ final class Balancer {
 
   /** For how many rounds a move would have gained something. */
   private long gainingRounds;
+
+  /** The last window that a preparation may have disturbed. */
+  private long disturbedWindow;
 
   Balancer(JobMetadata metadata, Barrier barrier, Experience experience) {
     this.experience = experience;
@@ -126,8 +141,14 @@ final class Balancer {
         Math.max(
             gainingRounds + windows.getLast().rounds,
             windows.stream().mapToLong(each -> each.rounds).sum());
-    Forecast best = gaining.stream().max(Comparator.comparingDouble(this::profit)).orElseThrow();
-    if (profit(best) <= 0) {
+    // A cheap plan that does half of the work would only be followed by a second move.
+    Forecast best =
+        gaining.stream()
+            .max(
+                Comparator.comparingDouble(
+                    each -> stretched(each.likelyGain) * roundsAfter(each) - each.cost()))
+            .orElseThrow();
+    if (stretched(best.gain) * Math.min(roundsAfter(best), TRUST * gainingRounds) <= best.cost()) {
       return Optional.empty();
     }
     LOG.info(
@@ -145,13 +166,23 @@ final class Balancer {
     times.fixPaces(aim.stream().flatMap(each -> gainers(each).stream()).toList());
   }
 
-  /** Whether the pause for some owners among the members would be repaid, if it began now. */
-  boolean stillPays(Owners aim, double checkpointSeconds) {
+  /**
+   * Whether the pause for some owners among the members would be repaid, if it began now. Preparing
+   * slows the takers, so a gain that has shrunk is given up only once the windows are free of that.
+   */
+  Verdict verdictOn(Owners aim, boolean stillPreparing, double checkpointSeconds) {
+    disturbedWindow = stillPreparing ? times.count() + 1 : disturbedWindow;
     if (times.windows().size() < 2) {
-      return roundsLeft > 0;
+      return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
     }
     Forecast now = forecast(Assignment.survivingOwners(aim, members), members, checkpointSeconds);
-    return now.gain * roundsLeft > now.pause;
+    double round = roundTime(ownersAmong(members), members);
+    if (now.gain >= LEAST_GAIN / 2 * round && stretched(now.gain) * roundsLeft > now.pause) {
+      return Verdict.PAYS;
+    }
+    return round * roundsLeft <= now.pause || times.count() >= disturbedWindow + RoundTimes.WINDOWS
+        ? Verdict.WILL_NOT_PAY
+        : Verdict.NOT_YET_KNOWN;
   }
 
   /** Notes who has less under these owners because of the move. */
@@ -265,17 +296,33 @@ final class Balancer {
     return new Forecast(
         after,
         gain,
+        round - model.roundTime(after),
         preparing,
         delay,
         metadata.job().serves() ? SERVING_PAUSE_WEIGHT * pause : pause);
   }
 
-  private double profit(Forecast move) {
+  /**
+   * For how many rounds a move would gain. If the program has not said, as many as it would have.
+   */
+  private double roundsAfter(Forecast move) {
     double roundSeconds = median(times.windows().stream().mapToDouble(each -> each.roundSeconds));
-    double horizon =
-        roundsLeft == Long.MAX_VALUE
-            ? (double) gainingRounds
-            : Math.min(roundsLeft - 1 - move.preparing / roundSeconds, TRUST * gainingRounds);
-    return move.gain * horizon - move.cost();
+    return roundsLeft == Long.MAX_VALUE
+        ? (double) gainingRounds
+        : roundsLeft - 1 - move.preparing / roundSeconds;
+  }
+
+  /**
+   * What so much of the last worker's busy time costs the job. That worker is last in sending its
+   * updates and its checkpoints too, which is not measured.
+   */
+  private double stretched(double busySeconds) {
+    int[] owners = ownersAmong(members);
+    double passed = times.windows().stream().mapToDouble(each -> each.roundSeconds).sum();
+    double busy =
+        times.windows().stream()
+            .mapToDouble(each -> each.roundTime(owners, owners, members, false))
+            .sum();
+    return busySeconds * (metadata.job().serves() ? 1 : Math.clamp(passed / busy, 1, MAX_STRETCH));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.assignment.MemberRanks;
@@ -147,12 +148,30 @@ final class EpochMembers {
                   ? Assignment.either(aim.get(), last, members)
                   : Assignment.either(last, aim.get(), members));
     }
-    return Assignment.of(
-        metadata,
-        before,
+    List<Member> takers = metadata.inputs.get().isEmpty() ? withoutSlowReserves(members) : members;
+    return including(
         members,
-        even || !experience.haveOwnersBegun(),
-        experience.speeds::slownessOf);
+        Assignment.of(
+            metadata,
+            before,
+            takers,
+            even || !experience.haveOwnersBegun(),
+            experience.speeds::slownessOf));
+  }
+
+  /** A first load spreads partitions by their number alone, so it must pass these over. */
+  private List<Member> withoutSlowReserves(List<Member> members) {
+    List<Member> rest =
+        members.stream().filter(Predicate.not(experience.speeds::wasRelieved)).toList();
+    return health.canMakeDoWith(rest, members) ? rest : members;
+  }
+
+  /** The same owners, with the other members as reserves. */
+  static JobMetadata.Owners including(List<Member> members, JobMetadata.Owners owners) {
+    return new JobMetadata.Owners(
+        members,
+        Assignment.survivingOwners(owners, members),
+        Math.max(owners.mostWorkers(), members.size()));
   }
 
   /** Who would own what, if only these workers were left. */

@@ -50,6 +50,11 @@ final class Experience {
     unpreparableTicks += preparable ? 0 : 1;
   }
 
+  /** Whether a first load is at work that a next owner can do beside other steps. */
+  boolean isPreparable() {
+    return preparable;
+  }
+
   /** Whether the job's owners are known to lay their partitions out. */
   boolean laysOut() {
     return ownersHaveBegun;

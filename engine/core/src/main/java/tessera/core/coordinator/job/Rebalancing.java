@@ -1,11 +1,14 @@
 package tessera.core.coordinator.job;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
@@ -38,6 +41,8 @@ import tessera.protocol.Status;
  * fault at any point is an ordinary one.
  */
 final class Rebalancing {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebalancing.class);
+
   /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
   private static final int MOVE_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
 
@@ -51,6 +56,8 @@ final class Rebalancing {
 
   /** The same, as a part of its grace. */
   private static final double PREPARATION_OF_GRACE = 0.4;
+
+  private static final String UNEVEN = "its workers were unevenly loaded";
 
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
 
@@ -71,6 +78,7 @@ final class Rebalancing {
   private final List<Member> members;
   private final EpochMembers next;
   private final Newcomers newcomers;
+  private final LateOwners lateOwners;
   private final boolean mayCheckpoint;
   private final boolean loadsAll;
 
@@ -122,6 +130,7 @@ final class Rebalancing {
     members = barrier.plan.members();
     balancer = new Balancer(metadata, barrier, next.experience);
     newcomers = new Newcomers(ledger, metadata, next, members);
+    lateOwners = new LateOwners(ledger, barrier);
     mayCheckpoint = metadata.spec().checkpointEvery() != JobSpec.NEVER || metadata.job().serves();
     loadsAll = metadata.inputs.get().isEmpty();
   }
@@ -133,6 +142,14 @@ final class Rebalancing {
     balancer.times.begin();
     if (!loadsAll) {
       next.experience.reloaded(setUpTicks);
+    }
+    if (preparation != null && preparation.isForBalance()) {
+      // The load has only fetched for it.
+      if (mayCheckpoint) {
+        prepare(next.aim().orElseThrow(), List.of());
+      } else {
+        callOff();
+      }
     }
     lacksSpares = true;
     keepSpares();
@@ -352,7 +369,7 @@ final class Rebalancing {
     } else if (preparation == null) {
       return restored
           ? betterOwners(health.chooseAgain(available, least))
-          : helpWithLoad(health.choose(available, least));
+          : helpWithLoad(health.choose(available, least)).or(this::relieveLateOwners);
     }
     return moveIfPrepared();
   }
@@ -464,7 +481,8 @@ final class Rebalancing {
       return Optional.empty();
     } else if (restored && !barrier.isPrepared() && members.stream().noneMatch(ledger::isLeaving)) {
       calledOff = true;
-      return callOff();
+      callOff();
+      return Optional.empty();
     }
     preparation = null;
     return Optional.of(new PendingMove(pending.cause, now, List.of()));
@@ -474,9 +492,17 @@ final class Rebalancing {
   private Optional<PendingMove> balanceIfPrepared(Preparation pending) {
     Owners aim = next.aim().orElseThrow();
     calledOff = !barrier.isPreparing() && !barrier.isPrepared();
-    if (calledOff || !balancer.stillPays(aim, checkpointSeconds())) {
-      return callOff();
-    } else if (barrier.isPreparing()) {
+    Balancer.Verdict verdict =
+        restored
+            ? balancer.verdictOn(aim, barrier.isPreparing(), checkpointSeconds())
+            : next.experience.isPreparable()
+                ? Balancer.Verdict.PAYS
+                : Balancer.Verdict.NOT_YET_KNOWN;
+    if (calledOff || verdict == Balancer.Verdict.WILL_NOT_PAY) {
+      LOG.info("the move {}", calledOff ? "could not be prepared" : "would no longer pay");
+      callOff();
+      return Optional.empty();
+    } else if (barrier.isPreparing() || verdict != Balancer.Verdict.PAYS) {
       checkpointWhilePreparing = savedCheckpoint;
       return Optional.empty();
     } else if (!checkpoints.state.isIdle() && checkpointWhilePreparing == savedCheckpoint) {
@@ -488,12 +514,11 @@ final class Rebalancing {
   }
 
   /** Preparing for the present owners stops the work, and frees what it has made. */
-  private Optional<PendingMove> callOff() {
+  private void callOff() {
     preparation = null;
     next.aimAt(Optional.empty(), false);
     balancer.preparing(Optional.empty());
     barrier.prepare(barrier.plan.owners(), new int[0], restored);
-    return Optional.empty();
   }
 
   private double checkpointSeconds() {
@@ -507,6 +532,28 @@ final class Rebalancing {
             && newcomers.shouldHelpWithLoad(chosen)
         ? unprepared(Epoch.names(newcomers.among(chosen)) + " joined", List.of())
         : Optional.empty();
+  }
+
+  /**
+   * The others are idle, so they fetch the late ones' partitions. If they have them before the
+   * layout ends, the move needs no checkpoint. Otherwise they have that start on one in the rounds.
+   */
+  private Optional<PendingMove> relieveLateOwners() {
+    if (metadata.inputs.get().isPresent()
+        || !next.experience.isPreparable()
+        || next.isTight()
+        || calledOff
+        || !hasInputToFetch()) {
+      return Optional.empty();
+    }
+    Map<Member, Double> late = lateOwners.tick();
+    List<Member> others = members.stream().filter(each -> !late.containsKey(each)).toList();
+    if (!late.isEmpty() && health.canMakeDoWith(others, members)) {
+      late.forEach(next.experience.speeds::measured);
+      preparation = new Preparation(UNEVEN, List.of(), Long.MAX_VALUE);
+      prepare(EpochMembers.including(members, next.ownersAmong(others)), List.of());
+    }
+    return Optional.empty();
   }
 
   /**
@@ -527,8 +574,7 @@ final class Rebalancing {
       return Optional.empty();
     }
     List<Member> joining = newcomers.among(better.get().members());
-    String cause =
-        joining.isEmpty() ? "its workers were unevenly loaded" : Epoch.names(joining) + " joined";
+    String cause = joining.isEmpty() ? UNEVEN : Epoch.names(joining) + " joined";
     boolean prepares = hasInputToFetch() && !next.isTight();
     if (prepares && joining.isEmpty()) {
       preparation = new Preparation(cause, List.of(), Long.MAX_VALUE);

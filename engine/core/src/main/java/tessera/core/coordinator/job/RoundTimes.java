@@ -74,7 +74,7 @@ final class RoundTimes {
   private final Speeds speeds;
   private final Deque<Window> windows = new ArrayDeque<>();
 
-  /** The paces that stand for those of members which have other work for now. */
+  /** Of the members that have other work for now, the paces from before that. */
   private Map<Member, Double> fixedPaces = Map.of();
 
   private long windowNanos;
@@ -144,7 +144,10 @@ final class RoundTimes {
     return medians(windows.stream().map(each -> each.pacesOf(workers)).toList());
   }
 
-  /** These members keep their paces until the next call, since they work beside the rounds. */
+  /**
+   * These members count as no slower than now until the next call, since they work beside the
+   * rounds.
+   */
   void fixPaces(List<Member> busy) {
     fixedPaces = new HashMap<>();
     double[] paces = windows.isEmpty() ? new double[0] : pacesOf(busy);
@@ -199,7 +202,8 @@ final class RoundTimes {
                         / window.rounds
                         / byRank[owners[each]]
                         / members.get(owners[each]).threads());
-    window.paces.replaceAll((member, pace) -> fixedPaces.getOrDefault(member, pace));
+    window.paces.replaceAll(
+        (member, pace) -> Math.min(pace, fixedPaces.getOrDefault(member, pace)));
     windows.add(window);
     if (windows.size() > WINDOWS) {
       windows.remove();

@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.core.kernel.KernelInput;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Aborted;
@@ -27,6 +29,8 @@ import tessera.protocol.EpochMessage;
  * Nothing here changes who owns what. Runs on the event loop.
  */
 final class MoveParticipant {
+  private static final Logger LOG = LoggerFactory.getLogger(MoveParticipant.class);
+
   private final EpochContext context;
   private final Scope scope;
   private final Supplier<List<KernelInput>> inputs;
@@ -87,11 +91,18 @@ final class MoveParticipant {
   }
 
   private boolean prepare(int move, Handover handover) throws IOException {
+    long startNanos = scope.nowNanos();
     try {
       boolean whole = true;
       for (int input = 0; input < inputs.get().size(); input++) {
         check(move);
         whole &= inputs.get().get(input).prepare(handover, new Threads(move, input));
+      }
+      if (handover.adopted().length > 0) {
+        LOG.info(
+            "prepared for {} more partitions in {} ms",
+            handover.adopted().length,
+            (scope.nowNanos() - startNanos) / 1_000_000);
       }
       return whole;
     } catch (Aborted _) {
