@@ -1,4 +1,5 @@
 package tessera.core.kernel;
+import tessera.core.step.TaskThread;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -41,7 +42,14 @@ public interface KernelInput extends InputTable {
   /** Called on a worker at the start of each epoch, before any step. */
   default void connect(ShardReader.Nodes nodes) {}
 
-  /** Whether it is loaded again, between rounds of serving, when a published table changes. */
+  /**
+* This worker has done its own work in a round, and waits for the others. Until {@link #endWaiting}, or the epoch's end, any task may {@linkplain TaskThread#ask ask} through the thread.
+*/
+default void beginWaiting(TaskThread thread) {}
+
+default void endWaiting() {}
+
+/** Whether it is loaded again, between rounds of serving, when a published table changes. */
   default boolean followsLatest() {
     return false;
   }

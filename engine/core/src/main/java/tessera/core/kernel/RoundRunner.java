@@ -76,7 +76,7 @@ public final class RoundRunner {
   private final Map<Integer, Object> shared = new ConcurrentHashMap<>();
   private final Map<Integer, Long> sharedHashes = new ConcurrentHashMap<>();
   private final Map<DerivedAt, Object> derived = new ConcurrentHashMap<>();
-  private final List<KernelInput> loaded;
+  final List<KernelInput> loaded;
   final int worker;
   private final KeptTables kept;
   private final BuiltTables built;

@@ -158,7 +158,10 @@ final class RoundStep implements Step {
       threads.endSending();
       for (PreparedExchange exchange : runner.exchanges) {
         exchange.mergeInternal(threads, this::addCost);
-      }
+}
+if (command.numbered() && !runner.loaded.isEmpty()) {
+  threads.forEach(1, (thread, _) -> runner.loaded.forEach(input -> input.beginWaiting(thread)));
+}
     } catch (RuntimeException e) {
       throw blame("", e);
     }
@@ -394,7 +397,8 @@ final class RoundStep implements Step {
   public byte[] finish(TaskThreads threads) throws IOException {
     try {
       int[] partitions = runner.partitions;
-      phase = "committing";
+      runner.loaded.forEach(KernelInput::endWaiting);
+phase = "committing";
       runner.replicas.endRound();
       threads.forEach(partitions.length, (thread, item) -> commit(partitions[item], thread));
       runner.illegalCall.check();

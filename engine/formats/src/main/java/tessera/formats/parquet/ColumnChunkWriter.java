@@ -1,4 +1,5 @@
 package tessera.formats.parquet;
+import java.nio.ByteBuffer;
 
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
@@ -36,7 +37,7 @@ final class ColumnChunkWriter {
   private final ColumnValues values;
   private final ByteSink plain = new ByteSink(0);
   private final ByteSink packed = new ByteSink(0);
-  private final List<byte[]> pieces = new ArrayList<>();
+  private final List<ByteBuffer> pieces = new ArrayList<>();
 
   // For each entry of a list's page: whether it continues a row, and whether it is an element.
   private final BitSet repeated = new BitSet();
@@ -125,9 +126,7 @@ final class ColumnChunkWriter {
     }
     values.copied(page);
     int length = page.to() - page.from();
-    byte[] body =
-        length < page.plainBytes()
-            ? Arrays.copyOfRange(page.array(), page.from(), page.to())
+    ByteBuffer body = length < page.plainBytes() ? ByteBuffer.wrap(page.array(), page.from(), length)
             : compress(page.array(), page.from(), length);
     addPage(body, page.plainBytes(), page.count());
   }
@@ -165,20 +164,20 @@ final class ColumnChunkWriter {
     pageBytes = 0;
   }
 
-  private void addPage(byte[] body, int plainLength, int count) throws IOException {
+  private void addPage(ByteBuffer body, int plainLength, int count) throws IOException {
     CRC32 checksum = new CRC32();
-    checksum.update(body);
+    checksum.update(body.duplicate());
     ByteSink header = new ByteSink(0);
     Util.writePageHeader(
-        new PageHeader(PageType.DATA_PAGE, plainLength, body.length)
+        new PageHeader(PageType.DATA_PAGE, plainLength, body.remaining())
             .setCrc((int) checksum.getValue())
             .setData_page_header(
                 new DataPageHeader(count, values.encoding(), Encoding.RLE, Encoding.RLE)),
         header);
-    pieces.add(header.toArray());
+    pieces.add(ByteBuffer.wrap(header.toArray()));
     pieces.add(body);
     plainBytes += header.length() + plainLength;
-    storedBytes += header.length() + body.length;
+    storedBytes += header.length() + body.remaining();
     entries += count;
   }
 
@@ -193,13 +192,13 @@ final class ColumnChunkWriter {
     levels.clear();
   }
 
-  private byte[] compress(byte[] bytes, int offset, int length) {
+  private ByteBuffer compress(byte[] bytes, int offset, int length) {
     packed.clear();
     packed.reserve((int) Zstd.compressBound(length));
     long stored =
         Zstd.compressByteArray(
             packed.array(), 0, packed.length(), bytes, offset, length, /* level= */ 1);
-    return Arrays.copyOf(packed.array(), (int) stored);
+    return ByteBuffer.wrap(Arrays.copyOf(packed.array(), (int) stored));
   }
 
   /** Writes the chunk at an offset of the file, and begins the next. */
@@ -208,8 +207,8 @@ final class ColumnChunkWriter {
     if (pageEntries > 0) {
       endPage();
     }
-    for (byte[] piece : pieces) {
-      file.write(piece);
+    for (ByteBuffer piece : pieces) {
+      file.write(piece.array(), piece.position(), piece.remaining());
     }
     List<Encoding> encodings = List.of(values.encoding(), Encoding.RLE);
     ColumnMetaData chunk =

@@ -1,4 +1,6 @@
 package tessera.graph.names;
+import tessera.core.published.ShardReader;
+import tessera.core.task.Scope;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -83,6 +85,7 @@ public final class AnyIdGraphTable implements KernelInput {
   private final NamedRows namedRows;
   private final Groups groups;
   final WorkerNames names;
+private volatile Optional<Scope> epoch = Optional.empty();
 
   /**
    * @param tableOf makes the table, given the source of the rows if the files have numbers
@@ -174,7 +177,20 @@ public final class AnyIdGraphTable implements KernelInput {
   }
 
   @Override
-  public Views attach(OwnedTables tables, Placement placement, int worker) {
+  public void connect(ShardReader.Nodes nodes) { epoch = Optional.of(nodes.scope()); }
+
+@Override
+public void beginWaiting(TaskThread thread) { names.beginWaiting(thread, this::asRemoteRead); }
+
+@Override
+public void endWaiting() { names.endWaiting(); }
+
+@Override
+public Views attach(OwnedTables tables, Placement placement, int worker) {
+boolean writesIds = input.edgeOptions().outputFormat() != Output.Format.BINARY;
+if (names.exist() && writesIds && placement.machines().stream().map(Placement.Machine::host).distinct().count() > 1) {
+  epoch.ifPresent(scope -> names.bringNear(placement.partitionsOf(worker), scope));
+}
     return names.exist()
         ? edges.attach(tables, placement, worker, this::idsFor)
         : edges.attach(tables, placement, worker);
@@ -227,11 +243,10 @@ public final class AnyIdGraphTable implements KernelInput {
     return GraphFiles.of(read, Storage.links(store, read.edgeOptions()), store);
   }
 
-  private TextIds idsFor(KernelRun run) {
-    Speller speller =
-        names.speller(
-            run.thread(),
-            request -> KernelInput.request(graph, request.length).put(request).array());
+  private byte[] asRemoteRead(byte[] request) { return KernelInput.request(graph, request.length).put(request).array(); }
+
+private TextIds idsFor(KernelRun run) {
+Speller speller = names.speller(run.thread(), this::asRemoteRead);
     ListedIds listed =
         new ListedIds(
             graph

@@ -32,7 +32,10 @@ final class DictionaryServer {
      */
     record Blocks(long number, int bytes, int skipped) implements Question {}
 
-    /** For the names of ascending numbers, each after its length, up to the first that has none. */
+    /** The same, but nothing unless the holder has nothing else to do. See {@link NearNames}. */
+record BlocksIfIdle(long number, int bytes) implements Question {}
+
+/** For the names of ascending numbers, each after its length, up to the first that has none. */
     record NamesOf(long[] numbers) implements Question {}
 
     /** For the numbers of ascending keys, with {@link #ABSENT} for those that have none. */
@@ -60,7 +63,10 @@ final class DictionaryServer {
   /** Is told of a bucket before each use, and may bring it here then. */
   volatile IntConsumer provider = _ -> {};
 
-  private final StageRunner runner;
+  /** Whether this worker only waits for a round to end. */
+volatile boolean idle;
+
+private final StageRunner runner;
   private final Map<Result, Bucket> buckets = Collections.synchronizedMap(new WeakHashMap<>());
 
   DictionaryServer(StageRunner runner) {
@@ -68,6 +74,7 @@ final class DictionaryServer {
   }
 
   byte[] answer(Request request) {
+if (request.question instanceof Question.BlocksIfIdle && !idle) { return new byte[0]; }
     provider.accept(request.bucket);
     Bucket bucket =
         buckets.computeIfAbsent(
@@ -75,7 +82,8 @@ final class DictionaryServer {
     try (Packer packer = new Packer()) {
       Cursor cursor = new Cursor(bucket, packer);
       return switch (request.question) {
-        case Question.Blocks blocks -> blocksFrom(bucket, blocks);
+        case Question.Blocks blocks -> blocksFrom(bucket.blocks, bucket.blockFrom(blocks.number), blocks);
+case Question.BlocksIfIdle(long number, int bytes) -> blocksFrom(bucket.blocks, bucket.blockFrom(number), new Question.Blocks(number, bytes, 0));
         case Question.NamesOf(long[] numbers) -> namesOf(cursor, numbers);
         case Question.NumbersOf(List<byte[]> keys) ->
             Wire.encode(long[].class, numbersOf(cursor, keys));
@@ -83,18 +91,37 @@ final class DictionaryServer {
     }
   }
 
-  private static byte[] blocksFrom(Bucket bucket, Question.Blocks wanted) {
-    int first = 0;
-    int end = bucket.blockFrom(wanted.number);
-    int bytes = 0;
-    for (int turn = 0; turn <= wanted.skipped; turn++) {
-      first = end;
-      bytes = 0;
-      while (end < bucket.blocks.size() && bytes < wanted.bytes) {
-        bytes += BLOCK_HEADER_BYTES + bucket.blocks.get(end++).bytes().length();
-      }
+  /** Takes a {@link NameBlock}. */
+@FunctionalInterface
+interface BlockVisitor {
+  void visit(long first, long last, int plainBytes, ByteBuffer stored);
+}
+
+/** Reads the answer to {@link Question.Blocks}. */
+static void forEachBlock(ByteBuffer answer, BlockVisitor visitor) {
+  while (answer.hasRemaining()) {
+    long first = answer.getLong();
+    long last = answer.getLong();
+    int plain = answer.getInt();
+    int stored = answer.getInt();
+    visitor.visit(first, last, plain, answer.slice(answer.position(), stored));
+    answer.position(answer.position() + stored);
+  }
+}
+
+/** Answers from consecutive blocks, given the place of the first that is wanted. */
+static byte[] blocksFrom(List<Block> all, int start, Question.Blocks wanted) {
+  int first = 0;
+  int end = start;
+  int bytes = 0;
+  for (int turn = 0; turn <= wanted.skipped; turn++) {
+    first = end;
+    bytes = 0;
+    while (end < all.size() && bytes < wanted.bytes) {
+      bytes += BLOCK_HEADER_BYTES + all.get(end++).bytes().length();
     }
-    List<Block> blocks = bucket.blocks.subList(first, end);
+  }
+  List<Block> blocks = all.subList(first, end);
     if (!blocks.isEmpty()) {
       LocalFile.readAhead(blocks.stream().map(Block::bytes).toList());
     }

@@ -322,16 +322,8 @@ final class Speller {
   private List<Page> pagesOf(Asked asked, Cursor cursor) {
     long offset = dictionary.layout.offsetOf(asked.bucket);
     List<Page> pages = new ArrayList<>();
-    ByteBuffer in = ByteBuffer.wrap(dictionary.thread.await(asked.answer));
-    while (in.hasRemaining()) {
-      long first = offset + in.getLong();
-      long last = offset + in.getLong();
-      int plain = in.getInt();
-      int stored = in.getInt();
-      var block = new NameBlock(in.slice(in.position(), stored), last - first, plain);
-      pages.add(new Page(first, last, cursor, block));
-      in.position(in.position() + stored);
-    }
+    DictionaryServer.forEachBlock(ByteBuffer.wrap(dictionary.thread.await(asked.answer)),
+(first, last, plainBytes, stored) -> pages.add(new Page(offset + first, offset + last, cursor, new NameBlock(stored, last - first, plainBytes))));
     return pages;
   }
 }

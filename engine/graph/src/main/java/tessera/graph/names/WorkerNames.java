@@ -1,4 +1,5 @@
 package tessera.graph.names;
+import tessera.core.task.Scope;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -64,7 +65,9 @@ final class WorkerNames {
   private volatile @Nullable Located located;
   private volatile Map<String, String> hotNames = Map.of();
 
-  private record Located(Dictionary.Layout layout, Speller.Copies copies, int worker) {}
+  private volatile NearNames.@Nullable Fetching fetching;
+
+private record Located(Dictionary.Layout layout, Speller.Copies copies, NearNames near, int worker) {}
 
   WorkerNames(GraphTable edges, LocalFiles files) {
     this.edges = edges;
@@ -93,9 +96,11 @@ final class WorkerNames {
       @Override
       public void run(TaskThreads threads) throws IOException {
         if (command instanceof Command.Locate locate) {
-          Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
+          endWaiting();
+fetching = null;
+Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
           var copies = new Speller.Copies(files, placement.machines().get(worker).heapBytes());
-          located = new Located(locate.layout, copies, worker);
+          located = new Located(locate.layout, copies, nearNamesOf(locate.layout), worker);
           int[] partitions =
               locate.checked.isPresent() ? placement.partitionsOf(worker) : new int[0];
           try {
@@ -157,14 +162,51 @@ final class WorkerNames {
    */
   Speller speller(TaskThread thread, UnaryOperator<byte[]> envelope) {
     Located now = Objects.requireNonNull(located);
-    Dictionary.Holders holders =
-        (worker, request) ->
-            worker == now.worker
-                ? CompletableFuture.completedFuture(server.answer(request))
-                : thread.ask(
-                    worker, envelope.apply(Wire.encode(DictionaryServer.Request.class, request)));
-    return new Speller(new Dictionary(now.layout, holders, thread), now.copies);
+    Dictionary.Holders others = holders(thread, envelope);
+Dictionary.Holders holders = (worker, request) -> answerHere(now, worker, request).map(CompletableFuture::completedFuture).orElseGet(() -> others.ask(worker, request));
+return new Speller(new Dictionary(now.layout, holders, thread), now.copies);
+}
+
+/** Has the names of these partitions' vertices brought here during the epoch's rounds. */
+void bringNear(int[] partitions, Scope epoch) {
+  Located now = Objects.requireNonNull(located);
+  // A list of numbered names may have gaps, which would look like blocks that are missing.
+  if (!now.layout.numbered()) {
+    fetching = now.near.new Fetching(now.layout, now.worker, Arrays.stream(partitions).<DenseKeys>mapToObj(edges::keysOf).toList(), epoch);
   }
+}
+
+/** See {@link tessera.core.kernel.KernelInput#beginWaiting}. */
+void beginWaiting(TaskThread thread, UnaryOperator<byte[]> envelope) {
+  server.idle = true;
+  Optional.ofNullable(fetching).ifPresent(each -> each.resume(holders(thread, envelope)));
+}
+
+void endWaiting() {
+  server.idle = false;
+  Optional.ofNullable(fetching).ifPresent(NearNames.Fetching::pause);
+}
+
+private NearNames nearNamesOf(Dictionary.Layout layout) {
+  Located before = located;
+  if (before != null && before.near.stage == layout.stage()) {
+    return before.near;
+  } else if (before != null) {
+    before.near.delete();
+  }
+  return new NearNames(layout.stage(), files);
+}
+
+private Optional<byte[]> answerHere(Located now, int holder, DictionaryServer.Request request) {
+  if (holder == now.worker) {
+    return Optional.of(server.answer(request));
+  }
+  return request.question() instanceof DictionaryServer.Question.Blocks blocks ? now.near.answer(now.layout, request.bucket(), blocks) : Optional.empty();
+}
+
+private static Dictionary.Holders holders(TaskThread thread, UnaryOperator<byte[]> envelope) {
+  return (worker, request) -> thread.ask(worker, envelope.apply(Wire.encode(DictionaryServer.Request.class, request)));
+}
 
   /** It knows the names of the vertices that most of this worker's edges lead to. */
   String nameOf(String number) {
