@@ -72,8 +72,13 @@ public final class EventFields {
     if (expectedRounds > 0) {
       add.accept(Field.of("expected_rounds", expectedRounds));
     }
-    if (!outcome.keptParts().isEmpty()) {
-      add.accept(Field.of("kept_parts", outcome.keptParts().size()));
+    // The others are from second runs and borrowers in this very pass.
+    long kept =
+        outcome.keptParts().values().stream()
+            .filter(it -> !it.endsWith(command.partSuffix()))
+            .count();
+    if (kept > 0) {
+      add.accept(Field.of("kept_parts", kept));
     }
     int longs = job.allLongAggregates().size();
     for (int index : report.updated()) {

@@ -1,5 +1,4 @@
 package tessera.core.kernel;
-import tessera.core.step.TaskThread;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -12,6 +11,7 @@ import tessera.core.kernel.loan.LendableInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.published.ShardReader;
 import tessera.core.step.InputTable;
+import tessera.core.step.TaskThread;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
 import tessera.protocol.Placement;
@@ -43,13 +43,15 @@ public interface KernelInput extends InputTable {
   default void connect(ShardReader.Nodes nodes) {}
 
   /**
-* This worker has done its own work in a round, and waits for the others. Until {@link #endWaiting}, or the epoch's end, any task may {@linkplain TaskThread#ask ask} through the thread.
-*/
-default void beginWaiting(TaskThread thread) {}
+   * This worker has done its own work in a round, and waits for the others. Until {@link
+   * #endWaiting}, or the epoch's end, any task may {@linkplain TaskThread#ask ask} through the
+   * thread.
+   */
+  default void beginWaiting(TaskThread thread) {}
 
-default void endWaiting() {}
+  default void endWaiting() {}
 
-/** Whether it is loaded again, between rounds of serving, when a published table changes. */
+  /** Whether it is loaded again, between rounds of serving, when a published table changes. */
   default boolean followsLatest() {
     return false;
   }

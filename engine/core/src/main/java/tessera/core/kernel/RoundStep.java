@@ -158,10 +158,11 @@ final class RoundStep implements Step {
       threads.endSending();
       for (PreparedExchange exchange : runner.exchanges) {
         exchange.mergeInternal(threads, this::addCost);
-}
-if (command.numbered() && !runner.loaded.isEmpty()) {
-  threads.forEach(1, (thread, _) -> runner.loaded.forEach(input -> input.beginWaiting(thread)));
-}
+      }
+      if (command.numbered() && !runner.loaded.isEmpty()) {
+        threads.forEach(
+            1, (thread, _) -> runner.loaded.forEach(input -> input.beginWaiting(thread)));
+      }
     } catch (RuntimeException e) {
       throw blame("", e);
     }
@@ -398,7 +399,7 @@ if (command.numbered() && !runner.loaded.isEmpty()) {
     try {
       int[] partitions = runner.partitions;
       runner.loaded.forEach(KernelInput::endWaiting);
-phase = "committing";
+      phase = "committing";
       runner.replicas.endRound();
       threads.forEach(partitions.length, (thread, item) -> commit(partitions[item], thread));
       runner.illegalCall.check();

@@ -1,9 +1,9 @@
 package tessera.formats.parquet;
-import java.nio.ByteBuffer;
 
 import com.github.luben.zstd.Zstd;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -126,7 +126,9 @@ final class ColumnChunkWriter {
     }
     values.copied(page);
     int length = page.to() - page.from();
-    ByteBuffer body = length < page.plainBytes() ? ByteBuffer.wrap(page.array(), page.from(), length)
+    ByteBuffer body =
+        length < page.plainBytes()
+            ? ByteBuffer.wrap(page.array(), page.from(), length)
             : compress(page.array(), page.from(), length);
     addPage(body, page.plainBytes(), page.count());
   }

@@ -1,6 +1,4 @@
 package tessera.graph.names;
-import tessera.core.published.ShardReader;
-import tessera.core.task.Scope;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,6 +16,7 @@ import tessera.core.input.Scan;
 import tessera.core.input.SplitRead;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
+import tessera.core.published.ShardReader;
 import tessera.core.spi.FileStore;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
@@ -28,6 +27,7 @@ import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.KeyRanges;
 import tessera.core.table.OwnedTables;
+import tessera.core.task.Scope;
 import tessera.formats.Storage;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.Grouping;
@@ -85,7 +85,7 @@ public final class AnyIdGraphTable implements KernelInput {
   private final NamedRows namedRows;
   private final Groups groups;
   final WorkerNames names;
-private volatile Optional<Scope> epoch = Optional.empty();
+  private volatile Optional<Scope> epoch = Optional.empty();
 
   /**
    * @param tableOf makes the table, given the source of the rows if the files have numbers
@@ -177,20 +177,28 @@ private volatile Optional<Scope> epoch = Optional.empty();
   }
 
   @Override
-  public void connect(ShardReader.Nodes nodes) { epoch = Optional.of(nodes.scope()); }
+  public void connect(ShardReader.Nodes nodes) {
+    epoch = Optional.of(nodes.scope());
+  }
 
-@Override
-public void beginWaiting(TaskThread thread) { names.beginWaiting(thread, this::asRemoteRead); }
+  @Override
+  public void beginWaiting(TaskThread thread) {
+    names.beginWaiting(thread, this::asRemoteRead);
+  }
 
-@Override
-public void endWaiting() { names.endWaiting(); }
+  @Override
+  public void endWaiting() {
+    names.endWaiting();
+  }
 
-@Override
-public Views attach(OwnedTables tables, Placement placement, int worker) {
-boolean writesIds = input.edgeOptions().outputFormat() != Output.Format.BINARY;
-if (names.exist() && writesIds && placement.machines().stream().map(Placement.Machine::host).distinct().count() > 1) {
-  epoch.ifPresent(scope -> names.bringNear(placement.partitionsOf(worker), scope));
-}
+  @Override
+  public Views attach(OwnedTables tables, Placement placement, int worker) {
+    boolean writesIds = input.edgeOptions().outputFormat() != Output.Format.BINARY;
+    if (names.exist()
+        && writesIds
+        && placement.machines().stream().map(Placement.Machine::host).distinct().count() > 1) {
+      epoch.ifPresent(scope -> names.bringNear(placement.partitionsOf(worker), scope));
+    }
     return names.exist()
         ? edges.attach(tables, placement, worker, this::idsFor)
         : edges.attach(tables, placement, worker);
@@ -243,10 +251,12 @@ if (names.exist() && writesIds && placement.machines().stream().map(Placement.Ma
     return GraphFiles.of(read, Storage.links(store, read.edgeOptions()), store);
   }
 
-  private byte[] asRemoteRead(byte[] request) { return KernelInput.request(graph, request.length).put(request).array(); }
+  private byte[] asRemoteRead(byte[] request) {
+    return KernelInput.request(graph, request.length).put(request).array();
+  }
 
-private TextIds idsFor(KernelRun run) {
-Speller speller = names.speller(run.thread(), this::asRemoteRead);
+  private TextIds idsFor(KernelRun run) {
+    Speller speller = names.speller(run.thread(), this::asRemoteRead);
     ListedIds listed =
         new ListedIds(
             graph

@@ -33,9 +33,9 @@ final class DictionaryServer {
     record Blocks(long number, int bytes, int skipped) implements Question {}
 
     /** The same, but nothing unless the holder has nothing else to do. See {@link NearNames}. */
-record BlocksIfIdle(long number, int bytes) implements Question {}
+    record BlocksIfIdle(long number, int bytes) implements Question {}
 
-/** For the names of ascending numbers, each after its length, up to the first that has none. */
+    /** For the names of ascending numbers, each after its length, up to the first that has none. */
     record NamesOf(long[] numbers) implements Question {}
 
     /** For the numbers of ascending keys, with {@link #ABSENT} for those that have none. */
@@ -64,9 +64,9 @@ record BlocksIfIdle(long number, int bytes) implements Question {}
   volatile IntConsumer provider = _ -> {};
 
   /** Whether this worker only waits for a round to end. */
-volatile boolean idle;
+  volatile boolean idle;
 
-private final StageRunner runner;
+  private final StageRunner runner;
   private final Map<Result, Bucket> buckets = Collections.synchronizedMap(new WeakHashMap<>());
 
   DictionaryServer(StageRunner runner) {
@@ -74,7 +74,9 @@ private final StageRunner runner;
   }
 
   byte[] answer(Request request) {
-if (request.question instanceof Question.BlocksIfIdle && !idle) { return new byte[0]; }
+    if (request.question instanceof Question.BlocksIfIdle && !idle) {
+      return new byte[0];
+    }
     provider.accept(request.bucket);
     Bucket bucket =
         buckets.computeIfAbsent(
@@ -82,8 +84,11 @@ if (request.question instanceof Question.BlocksIfIdle && !idle) { return new byt
     try (Packer packer = new Packer()) {
       Cursor cursor = new Cursor(bucket, packer);
       return switch (request.question) {
-        case Question.Blocks blocks -> blocksFrom(bucket.blocks, bucket.blockFrom(blocks.number), blocks);
-case Question.BlocksIfIdle(long number, int bytes) -> blocksFrom(bucket.blocks, bucket.blockFrom(number), new Question.Blocks(number, bytes, 0));
+        case Question.Blocks blocks ->
+            blocksFrom(bucket.blocks, bucket.blockFrom(blocks.number), blocks);
+        case Question.BlocksIfIdle(long number, int bytes) ->
+            blocksFrom(
+                bucket.blocks, bucket.blockFrom(number), new Question.Blocks(number, bytes, 0));
         case Question.NamesOf(long[] numbers) -> namesOf(cursor, numbers);
         case Question.NumbersOf(List<byte[]> keys) ->
             Wire.encode(long[].class, numbersOf(cursor, keys));
@@ -92,36 +97,36 @@ case Question.BlocksIfIdle(long number, int bytes) -> blocksFrom(bucket.blocks, 
   }
 
   /** Takes a {@link NameBlock}. */
-@FunctionalInterface
-interface BlockVisitor {
-  void visit(long first, long last, int plainBytes, ByteBuffer stored);
-}
-
-/** Reads the answer to {@link Question.Blocks}. */
-static void forEachBlock(ByteBuffer answer, BlockVisitor visitor) {
-  while (answer.hasRemaining()) {
-    long first = answer.getLong();
-    long last = answer.getLong();
-    int plain = answer.getInt();
-    int stored = answer.getInt();
-    visitor.visit(first, last, plain, answer.slice(answer.position(), stored));
-    answer.position(answer.position() + stored);
+  @FunctionalInterface
+  interface BlockVisitor {
+    void visit(long first, long last, int plainBytes, ByteBuffer stored);
   }
-}
 
-/** Answers from consecutive blocks, given the place of the first that is wanted. */
-static byte[] blocksFrom(List<Block> all, int start, Question.Blocks wanted) {
-  int first = 0;
-  int end = start;
-  int bytes = 0;
-  for (int turn = 0; turn <= wanted.skipped; turn++) {
-    first = end;
-    bytes = 0;
-    while (end < all.size() && bytes < wanted.bytes) {
-      bytes += BLOCK_HEADER_BYTES + all.get(end++).bytes().length();
+  /** Reads the answer to {@link Question.Blocks}. */
+  static void forEachBlock(ByteBuffer answer, BlockVisitor visitor) {
+    while (answer.hasRemaining()) {
+      long first = answer.getLong();
+      long last = answer.getLong();
+      int plain = answer.getInt();
+      int stored = answer.getInt();
+      visitor.visit(first, last, plain, answer.slice(answer.position(), stored));
+      answer.position(answer.position() + stored);
     }
   }
-  List<Block> blocks = all.subList(first, end);
+
+  /** Answers from consecutive blocks, given the place of the first that is wanted. */
+  static byte[] blocksFrom(List<Block> all, int start, Question.Blocks wanted) {
+    int first = 0;
+    int end = start;
+    int bytes = 0;
+    for (int turn = 0; turn <= wanted.skipped; turn++) {
+      first = end;
+      bytes = 0;
+      while (end < all.size() && bytes < wanted.bytes) {
+        bytes += BLOCK_HEADER_BYTES + all.get(end++).bytes().length();
+      }
+    }
+    List<Block> blocks = all.subList(first, end);
     if (!blocks.isEmpty()) {
       LocalFile.readAhead(blocks.stream().map(Block::bytes).toList());
     }

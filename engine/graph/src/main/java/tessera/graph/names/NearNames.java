@@ -45,7 +45,8 @@ final class NearNames {
   private final LocalFile file;
 
   /** A block's task is its bucket. */
-  private final NavigableMap<Long, Block> byFirstId = new ConcurrentSkipListMap<>(Long::compareUnsigned);
+  private final NavigableMap<Long, Block> byFirstId =
+      new ConcurrentSkipListMap<>(Long::compareUnsigned);
 
   NearNames(long stage, LocalFiles files) {
     this.stage = stage;
@@ -61,14 +62,18 @@ final class NearNames {
   Optional<byte[]> answer(Dictionary.Layout layout, int bucket, Question.Blocks wanted) {
     long id = layout.offsetOf(bucket) + wanted.number();
     Map.Entry<Long, Block> floor = byFirstId.floorEntry(id);
-    if (floor == null || floor.getValue().task() != bucket || Long.compareUnsigned(floor.getValue().last(), wanted.number()) < 0) {
+    if (floor == null
+        || floor.getValue().task() != bucket
+        || Long.compareUnsigned(floor.getValue().last(), wanted.number()) < 0) {
       return Optional.empty();
     }
     List<Block> blocks = new ArrayList<>();
     // Each answer ends with a whole block.
     long room = 2L * (wanted.skipped() + 1) * wanted.bytes();
     for (Block block : byFirstId.tailMap(floor.getKey()).values()) {
-      if (room <= 0 || block.task() != bucket || (!blocks.isEmpty() && block.first() != blocks.getLast().last() + 1)) {
+      if (room <= 0
+          || block.task() != bucket
+          || (!blocks.isEmpty() && block.first() != blocks.getLast().last() + 1)) {
         break;
       }
       blocks.add(block);
@@ -141,7 +146,9 @@ final class NearNames {
         long offset = layout.offsetOf(next.bucket);
         Map.Entry<Long, Block> floor = byFirstId.floorEntry(next.first);
         long reach = floor == null ? 0 : offset + floor.getValue().last();
-        if (floor == null || floor.getValue().task() != next.bucket || Long.compareUnsigned(reach, next.first) < 0) {
+        if (floor == null
+            || floor.getValue().task() != next.bucket
+            || Long.compareUnsigned(reach, next.first) < 0) {
           missing.addFirst(next);
           var question = new Question.BlocksIfIdle(next.first - offset, REQUEST_BYTES);
           var request = new DictionaryServer.Request(stage, next.bucket, question);
@@ -171,7 +178,9 @@ final class NearNames {
           answer,
           (first, last, plainBytes, stored) -> {
             var bytes = file.append(stored.array(), stored.arrayOffset(), stored.limit());
-            byFirstId.put(layout.offsetOf(bucket) + first, new Block(bucket, MergeBuckets.KEYS, first, last, plainBytes, bytes));
+            byFirstId.put(
+                layout.offsetOf(bucket) + first,
+                new Block(bucket, MergeBuckets.KEYS, first, last, plainBytes, bytes));
           });
     }
   }

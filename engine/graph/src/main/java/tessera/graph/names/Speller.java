@@ -322,8 +322,15 @@ final class Speller {
   private List<Page> pagesOf(Asked asked, Cursor cursor) {
     long offset = dictionary.layout.offsetOf(asked.bucket);
     List<Page> pages = new ArrayList<>();
-    DictionaryServer.forEachBlock(ByteBuffer.wrap(dictionary.thread.await(asked.answer)),
-(first, last, plainBytes, stored) -> pages.add(new Page(offset + first, offset + last, cursor, new NameBlock(stored, last - first, plainBytes))));
+    DictionaryServer.forEachBlock(
+        ByteBuffer.wrap(dictionary.thread.await(asked.answer)),
+        (first, last, plainBytes, stored) ->
+            pages.add(
+                new Page(
+                    offset + first,
+                    offset + last,
+                    cursor,
+                    new NameBlock(stored, last - first, plainBytes))));
     return pages;
   }
 }

@@ -1,5 +1,4 @@
 package tessera.graph.names;
-import tessera.core.task.Scope;
 
 import java.io.IOException;
 import java.util.Arrays;
@@ -22,6 +21,7 @@ import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
 import tessera.core.table.dense.DenseKeys;
+import tessera.core.task.Scope;
 import tessera.formats.records.OutputLimits;
 import tessera.formats.records.Printable;
 import tessera.graph.load.GraphTable;
@@ -67,7 +67,8 @@ final class WorkerNames {
 
   private volatile NearNames.@Nullable Fetching fetching;
 
-private record Located(Dictionary.Layout layout, Speller.Copies copies, NearNames near, int worker) {}
+  private record Located(
+      Dictionary.Layout layout, Speller.Copies copies, NearNames near, int worker) {}
 
   WorkerNames(GraphTable edges, LocalFiles files) {
     this.edges = edges;
@@ -97,8 +98,8 @@ private record Located(Dictionary.Layout layout, Speller.Copies copies, NearName
       public void run(TaskThreads threads) throws IOException {
         if (command instanceof Command.Locate locate) {
           endWaiting();
-fetching = null;
-Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
+          fetching = null;
+          Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
           var copies = new Speller.Copies(files, placement.machines().get(worker).heapBytes());
           located = new Located(locate.layout, copies, nearNamesOf(locate.layout), worker);
           int[] partitions =
@@ -163,50 +164,63 @@ Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
   Speller speller(TaskThread thread, UnaryOperator<byte[]> envelope) {
     Located now = Objects.requireNonNull(located);
     Dictionary.Holders others = holders(thread, envelope);
-Dictionary.Holders holders = (worker, request) -> answerHere(now, worker, request).map(CompletableFuture::completedFuture).orElseGet(() -> others.ask(worker, request));
-return new Speller(new Dictionary(now.layout, holders, thread), now.copies);
-}
-
-/** Has the names of these partitions' vertices brought here during the epoch's rounds. */
-void bringNear(int[] partitions, Scope epoch) {
-  Located now = Objects.requireNonNull(located);
-  // A list of numbered names may have gaps, which would look like blocks that are missing.
-  if (!now.layout.numbered()) {
-    fetching = now.near.new Fetching(now.layout, now.worker, Arrays.stream(partitions).<DenseKeys>mapToObj(edges::keysOf).toList(), epoch);
+    Dictionary.Holders holders =
+        (worker, request) ->
+            answerHere(now, worker, request)
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> others.ask(worker, request));
+    return new Speller(new Dictionary(now.layout, holders, thread), now.copies);
   }
-}
 
-/** See {@link tessera.core.kernel.KernelInput#beginWaiting}. */
-void beginWaiting(TaskThread thread, UnaryOperator<byte[]> envelope) {
-  server.idle = true;
-  Optional.ofNullable(fetching).ifPresent(each -> each.resume(holders(thread, envelope)));
-}
-
-void endWaiting() {
-  server.idle = false;
-  Optional.ofNullable(fetching).ifPresent(NearNames.Fetching::pause);
-}
-
-private NearNames nearNamesOf(Dictionary.Layout layout) {
-  Located before = located;
-  if (before != null && before.near.stage == layout.stage()) {
-    return before.near;
-  } else if (before != null) {
-    before.near.delete();
+  /** Has the names of these partitions' vertices brought here during the epoch's rounds. */
+  void bringNear(int[] partitions, Scope epoch) {
+    Located now = Objects.requireNonNull(located);
+    // A list of numbered names may have gaps, which would look like blocks that are missing.
+    if (!now.layout.numbered()) {
+      fetching =
+          now.near
+          .new Fetching(
+              now.layout,
+              now.worker,
+              Arrays.stream(partitions).<DenseKeys>mapToObj(edges::keysOf).toList(),
+              epoch);
+    }
   }
-  return new NearNames(layout.stage(), files);
-}
 
-private Optional<byte[]> answerHere(Located now, int holder, DictionaryServer.Request request) {
-  if (holder == now.worker) {
-    return Optional.of(server.answer(request));
+  /** See {@link tessera.core.kernel.KernelInput#beginWaiting}. */
+  void beginWaiting(TaskThread thread, UnaryOperator<byte[]> envelope) {
+    server.idle = true;
+    Optional.ofNullable(fetching).ifPresent(each -> each.resume(holders(thread, envelope)));
   }
-  return request.question() instanceof DictionaryServer.Question.Blocks blocks ? now.near.answer(now.layout, request.bucket(), blocks) : Optional.empty();
-}
 
-private static Dictionary.Holders holders(TaskThread thread, UnaryOperator<byte[]> envelope) {
-  return (worker, request) -> thread.ask(worker, envelope.apply(Wire.encode(DictionaryServer.Request.class, request)));
-}
+  void endWaiting() {
+    server.idle = false;
+    Optional.ofNullable(fetching).ifPresent(NearNames.Fetching::pause);
+  }
+
+  private NearNames nearNamesOf(Dictionary.Layout layout) {
+    Located before = located;
+    if (before != null && before.near.stage == layout.stage()) {
+      return before.near;
+    } else if (before != null) {
+      before.near.delete();
+    }
+    return new NearNames(layout.stage(), files);
+  }
+
+  private Optional<byte[]> answerHere(Located now, int holder, DictionaryServer.Request request) {
+    if (holder == now.worker) {
+      return Optional.of(server.answer(request));
+    }
+    return request.question() instanceof DictionaryServer.Question.Blocks blocks
+        ? now.near.answer(now.layout, request.bucket(), blocks)
+        : Optional.empty();
+  }
+
+  private static Dictionary.Holders holders(TaskThread thread, UnaryOperator<byte[]> envelope) {
+    return (worker, request) ->
+        thread.ask(worker, envelope.apply(Wire.encode(DictionaryServer.Request.class, request)));
+  }
 
   /** It knows the names of the vertices that most of this worker's edges lead to. */
   String nameOf(String number) {

@@ -1,0 +1,59 @@
+# Names as Parquet pages, near their writer
+
+Date: 2027-01-10. Status: standing.
+
+## The problem
+
+At the target, 8e82dd9b took 132 s to write 12B URLs with their ranks, and 50 s for the first 94%. Each worker received 2.4 GB of names, and so also sent as much.
+It decompressed each name, turned its key back into a URL, front-coded that and compressed it again.
+
+The floor is the link. A worker's files are 2.2 GB, or 22 s at 100 MB/s. With the names it sent 4.6 GB, which explains the 50 s. So bytes come first, and processor time second.
+
+## Pages
+
+The merge now writes names, not keys, as `DELTA_BYTE_ARRAY` in one frame of zstd, with each page's least and greatest name. `VertexIds.write` hands lines a page and an index.
+A Parquet column that is given all indexes of a page in order copies it. If the order breaks, it spells those that it has had, from the same page. Nothing is declared, and any job gains that writes its vertices in order.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| One stored form, or two? | One. A lookup unpacks the lengths, and finds a name's prefix by walking back over them | Keys for lookups and pages for output: twice the bytes and two readers |
+| How is a key found? | The next name is tried first, then a binary search that makes a key of each name tried | Restarts every 16 names, as before. They cost a page a tenth of its size, by estimate |
+| How large is a page? | 144 KiB if the job writes Parquet, follows no edges and keeps no graph; otherwise 16 | One size. See below |
+| Does a stored graph change? | No. Saved names keep their form, and a kept graph's buckets are read only by the build that wrote them | |
+
+Bytes a name without its lengths, and ns to compress it, for 200,000 names of `sites`:
+
+| Page | Level 1 | Level 2 | Level 3 |
+|---|---|---|---|
+| 16 KiB | 17.3, 144 | 17.0, 163 | 17.0, 242 |
+| 64 KiB | 16.4, 143 | 15.6, 172 | 15.4, 225 |
+| Just over 128 KiB | 15.5, 152 | 15.0, 213 | 15.1, 274 |
+
+Small pages would make the output 8% larger, and large ones make a single lookup nine times as dear. Jobs that spell arbitrary ids all follow edges.
+The price is paid by a job that writes Parquet and looks up few, scattered names in a large graph, such as a short list of seeds: each costs about 0.2 ms of its holder's time, by calculation.
+
+*A wrong guess:* that pages of 128 KiB would compress as the output's did. The names took 164.5 MB for 157.5, since zstd picks other parameters up to that size. With 144 KiB the files are within 0.1% of what they were.
+
+## Where the names are
+
+Ranges went to the workers in order, as buckets do. But buckets are weighed by keys and stolen, and ranges by edges and speed, so the two drift apart. On 24 even workers one run fetched 0.26 GB in its output, and the next two 2.0 GB, which is nearly all.
+
+**Ranges now follow the buckets' holders,** through the planner that keeps sorted rows in place. For 128 workers whose numbers of buckets differ at random, in `RangePartitionerTest`:
+
+| Holders differ by up to | Names elsewhere, before | Now | Largest partition | Largest share |
+|--:|--:|--:|--:|--:|
+| 10% | 17% | 17% | 1.03 | 1.00 |
+| 35% | 56% | 9% | 1.09 | 1.03 |
+| 70% | 75% | 17% | 1.18 | 1.01 |
+
+**The rest comes during the rounds** (`NearNames`). That matters most after a move, which leaves all of a slow worker's names behind on it. A worker asks only while it waits for a round to end, with one request of 384 KiB in flight,
+and the holder answers only while it waits too. So the worker that a round waits for neither asks nor answers. On four workers the output then fetched 0.57 MB for 11.7. In the simulator, after three of ten workers were lost, it fetched 15 kB for 722.
+
+| Not chosen | Why |
+|---|---|
+| Write each part where its names are, and send the values | 3 to 5 bytes a vertex for every part. And the holder would have to begin before anyone knows that the kernel can be lent |
+| Fetch all names in the rounds, and leave the ranges alone | Rounds on real machines are near their links' limit, so 1.6 GB a worker would only move from one phase to another |
+| Move buckets with their partitions | It would double the time until a slow worker is relieved |
+| Write the names to the store during the rounds, and append the ranks | Nobody knows yet what the kernel will write, and every epoch would lose its open files |
+
+
