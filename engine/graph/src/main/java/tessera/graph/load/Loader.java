@@ -281,7 +281,8 @@ final class Loader {
           RowSummary summary = summarise(rows, writers, RowSummary.Detail.COUNT);
           Optional<double[]> maxVertices = last ? checkMemory(summary) : Optional.empty();
           if (maxVertices.isPresent()) {
-            summary = summarise(rows, writers, detailFor(summary.vertices(), maxVertices.get()));
+            RowSummary.Detail detail = detailFor(summary.vertices(), maxVertices.get());
+            summary = summary.ifDense(placement.workers()).orElseGet(() -> summarise(rows, writers, detail));
           }
           return new Plan(
               RangePartitioner.cut(summary, placement, speeds, version, maxVertices),

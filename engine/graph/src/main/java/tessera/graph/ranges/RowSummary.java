@@ -8,6 +8,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import tessera.core.step.TaskThread;
 import tessera.graph.ids.Bits;
@@ -37,6 +39,11 @@ public record RowSummary(
 
   /** A light job gains less from finer ranges than their summary would cost it. */
   private static final int SIZE_PER_POINT = 1 << 15;
+
+  /** The first count of the vertices is within about 3%. */
+  private static final double DENSE_SHARE = 0.9;
+
+  private static final int DENSE_SAMPLES_PER_WORKER = 2048;
 
   /**
    * How many vertices to sample at most, and at what rate at most: one in {@code 1 << minShift}.
@@ -178,6 +185,20 @@ public record RowSummary(
   /** An estimate, by adaptive sampling (Flajolet, 1990). */
   public long vertices() {
     return (long) vertexSample.length << vertexShift;
+  }
+
+  /**
+   * If nearly every id is a vertex, as those of names are: the same with a sample that takes all
+   * for vertices. It counts each of so many workers' closely, and no rows are read for it.
+   */
+  public Optional<RowSummary> ifDense(int workerCount) {
+    long span = most - least + 1;
+    if (span <= 0 || vertices() < DENSE_SHARE * (double) span) {
+      return Optional.empty();
+    }
+    int shift = Bits.toHold(span / DENSE_SAMPLES_PER_WORKER / workerCount);
+    long[] ids = LongStream.rangeClosed(0, (span - 1) >> shift).map(i -> least + (i << shift)).toArray();
+    return Optional.of(new RowSummary(workers, least, most, edges, hasWeights, shift, ids));
   }
 
   /** How many ids a worker's sources cover, without the few wide gaps between its splits. */
