@@ -141,6 +141,41 @@ class StoredLoadTest {
         .matches(event -> Double.parseDouble(event.get("seconds").orElseThrow()) < 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"numbers", "text"})
+  void storeAddsNoStepToALoadButOneThatListsIt(String ids) {
+    int[] steps = new int[2];
+    for (int stored : new int[] {0, 1}) {
+      new SingleJobRun(
+              PageRank::new,
+              List.of("--input=links", "--iterations=1", "--ids=" + ids),
+              files(ids.equals("text")))
+          .run(
+              WORKERS,
+              0,
+              1,
+              stage -> {
+                if (stored == 1) {
+                  stage.submission().replace(stage.submission().spec().withStore(STORE));
+                }
+                stage
+                    .cluster()
+                    .world()
+                    .addObserver(
+                        new Observer() {
+                          @Override
+                          public void sent(Machine from, Machine to, ByteBuffer frame) {
+                            steps[stored] +=
+                                LoadSteps.begins(stage.cluster(), from, to, frame) ? 1 : 0;
+                          }
+                        });
+              })
+          .requireDone();
+    }
+    assertThat(steps[0]).isPositive();
+    assertThat(steps[1]).isBetween(steps[0], steps[0] + 1);
+  }
+
   @Test
   void loadThatIsDoneAgainCountsAsLost() {
     AtomicLong firstRound = new AtomicLong();

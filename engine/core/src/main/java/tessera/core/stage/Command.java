@@ -12,8 +12,12 @@ sealed interface Command {
   /** Report all results and decisions that you hold. */
   record Survey() implements Command {}
 
-  /** Keep these decisions, and then do the encoded command. */
-  record Keep(List<Decision> decisions, byte[] then) implements Command {}
+  /**
+   * Keep these decisions, and then do the encoded command.
+   *
+   * @param store the prefix of the files, if the first worker is to copy all its decisions there
+   */
+  record Keep(List<Decision> decisions, Optional<String> store, byte[] then) implements Command {}
 
   /**
    * Run the tasks of your {@link Backlog.Share}, help others, and report the new results, with
@@ -34,6 +38,7 @@ sealed interface Command {
    * One of the stages that run in a step.
    *
    * @param cells each worker's, if the stage is forwarding
+   * @param storing where the results go that its tasks compute, besides their workers
    */
   record Part(
       long stage,
@@ -41,7 +46,11 @@ sealed interface Command {
       byte[] command,
       byte[] shared,
       List<Source> inputs,
-      List<Inbox.Cells> cells) {}
+      List<Inbox.Cells> cells,
+      Optional<Storing> storing) {}
+
+  /** Files with this prefix. Unless {@code always}, only of results that took long to make. */
+  record Storing(String prefix, boolean always) {}
 
   /**
    * Where a stage's results are: a worker for each task, or {@link Stages#NOBODY}.

@@ -29,8 +29,8 @@ import tessera.core.step.TaskThread;
  * </ul>
  */
 final class ReadAhead {
-  /** A span grows until each holder is expected to have so much for it. */
-  static final int ANSWER_BYTES = 128 << 10;
+  private static final long ANSWER_BYTES = 128 << 10;
+  private static final long PIECE_BYTES = 16 << 10;
 
   /** The keys that some adjacent tasks read of the results of some sources. */
   record Span(int part, Work.Keys keys, BitSet sources, int tasks) {
@@ -67,6 +67,11 @@ final class ReadAhead {
   ReadAhead(LocalFile file, Fetcher fetcher) {
     this.file = file;
     this.fetcher = fetcher;
+  }
+
+  /** What a span should have, so that each holder's answer and each read of a result are large. */
+  static long spanBytes(long holders, long results) {
+    return Math.max(ANSWER_BYTES * holders, PIECE_BYTES * results);
   }
 
   /** Joins those of single tasks, up to so many, and returns the spans that then have several. */

@@ -83,6 +83,37 @@ final class ResultStore {
     return new StoreStep(prefix, worker, heapBytes, own);
   }
 
+    /** See {@link StoreCommand.Upload}. */
+ void uploadIfWorthIt(String prefix, StoreCommand.Wanted wanted, boolean lacking) {
+      Result result = results.get(wanted.stage(), wanted.task());
+      if (!lacking && locationOf(wanted.stage(), wanted.task(), result.blocks()).isPresent()) {
+        return;
+      }
+      if (wanted.always()
+          || result.nanos
+              > LEAST_NANOS_PER_BYTE * ResultFile.bytesOf(result.blocks()) + LEAST_NANOS) {
+        upload(
+            prefix,
+            wanted.stage(),
+            wanted.task(),
+            () ->
+                results
+                    .find(wanted.stage(), wanted.task())
+                    .filter(result::equals)
+                    .map(Result::blocks)
+                    .orElse(List.of()));
+      }
+    }
+
+  /** Copies all of the load's decisions in the background. */
+  void uploadPlan(String prefix, StoredResults.Plan plan) {
+    try (LocalFile none = localFiles.create()) {
+      byte[] bytes = Wire.encode(StoredResults.Plan.class, plan);
+      List<Block> blocks = List.of(new Block(PLAN, 0, 0, 0, 0, none.wrap(bytes)));
+      upload(prefix, 0, PLAN, () -> blocks);
+    }
+  }
+
   private void upload(String prefix, long stage, int task, Supplier<List<Block>> blocks) {
     Name name = nameOf(stage, task, blocks.get());
     synchronized (this) {
@@ -226,13 +257,7 @@ final class ResultStore {
       }
       switch (Wire.decode(StoreCommand.class, command)) {
         case StoreCommand.Upload(var wanted, boolean lacking) ->
-            wanted.forEach(each -> uploadIfWorthIt(each, lacking));
-        case StoreCommand.UploadPlan(byte[] decisions) -> {
-          try (LocalFile none = localFiles.create()) {
-            List<Block> blocks = List.of(new Block(PLAN, 0, 0, 0, 0, none.wrap(decisions)));
-            upload(prefix, 0, PLAN, () -> blocks);
-          }
-        }
+            wanted.forEach(each -> uploadIfWorthIt(prefix, each, lacking));
         case StoreCommand.Finish _ ->
             threads.forEach(
                 1,
@@ -256,27 +281,6 @@ final class ResultStore {
     @Override
     public byte[] combine(byte[] report, byte[] other) {
       return Wire.combine(Report.class, report, other, Report::with);
-    }
-
-    private void uploadIfWorthIt(StoreCommand.Wanted wanted, boolean lacking) {
-      Result result = results.get(wanted.stage(), wanted.task());
-      if (!lacking && locationOf(wanted.stage(), wanted.task(), result.blocks()).isPresent()) {
-        return;
-      }
-      if (wanted.always()
-          || result.nanos
-              > LEAST_NANOS_PER_BYTE * ResultFile.bytesOf(result.blocks()) + LEAST_NANOS) {
-        upload(
-            prefix,
-            wanted.stage(),
-            wanted.task(),
-            () ->
-                results
-                    .find(wanted.stage(), wanted.task())
-                    .filter(result::equals)
-                    .map(Result::blocks)
-                    .orElse(List.of()));
-      }
     }
 
     /** Plans only grow, so the longest that can be read is the best. */

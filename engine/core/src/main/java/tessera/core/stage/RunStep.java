@@ -46,6 +46,7 @@ final class RunStep implements Step {
   private final Backlog backlog;
   private final LiveTasks liveTasks;
   private final Results results;
+  private final Optional<ResultStore> store;
   private final LocalFiles files;
   private final Placement.Machine machine;
   private final int worker;
@@ -55,6 +56,9 @@ final class RunStep implements Step {
   private final List<Optional<Collector>> collectors;
 
   private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
+
+  /** Those of them that go to the store only once the step no longer needs the link. */
+  private final Queue<Backlog.Entry> storedLast = new ConcurrentLinkedQueue<>();
 
   private final StepCosts costs = new StepCosts();
 
@@ -71,6 +75,7 @@ final class RunStep implements Step {
       Backlog backlog,
       LiveTasks liveTasks,
       Results results,
+      Optional<ResultStore> store,
       LocalFiles files,
       Placement placement,
       int worker) {
@@ -80,6 +85,7 @@ final class RunStep implements Step {
     this.backlog = backlog;
     this.liveTasks = liveTasks;
     this.results = results;
+    this.store = store;
     this.files = files;
     this.worker = worker;
     machine = placement.machines().get(worker);
@@ -141,6 +147,7 @@ final class RunStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) {
     parts.forEach(part -> part.inputs().forEach(input -> results.closeInbox(input.stage())));
+    storedLast.forEach(this::upload);
     costs.log(parts.getFirst().kind());
     List<Command.Summary> summaries =
         made.stream()
@@ -155,6 +162,15 @@ final class RunStep implements Step {
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     return Wire.combine(Command.Report.class, report, other, Command.Report::with);
+  }
+
+  private void upload(Backlog.Entry entry) {
+    Command.Part part = parts.get(entry.part());
+    if (part.storing().isPresent()) {
+      Command.Storing storing = part.storing().get();
+      var wanted = new StoreCommand.Wanted(part.stage(), entry.task(), storing.always());
+      store.orElseThrow().uploadIfWorthIt(storing.prefix(), wanted, /* lacking= */ true);
+    }
   }
 
   private Optional<Collector> collectorOf(Command.Part part, Placement placement) {
@@ -198,9 +214,10 @@ final class RunStep implements Step {
       return List.of();
     }
     long holders = Arrays.stream(source.holders()).distinct().count();
+    long bytes = ReadAhead.spanBytes(holders, wanted.getFirst().sources().cardinality());
     return ReadAhead.join(
         wanted.stream().limit(wanted.size() * room / held),
-        Math.ceilDiv(ReadAhead.ANSWER_BYTES * holders * wanted.size(), held));
+        Math.ceilDiv(bytes * wanted.size(), held));
   }
 
   private List<Block> fetch(ReadAhead.Span span, LocalFile into, TaskThread thread) {
@@ -291,6 +308,7 @@ final class RunStep implements Step {
     private final List<Inbox.Loan> loans = new ArrayList<>();
     private final long side;
     private long writtenBytes;
+    private long fetchedBytes;
     private @Nullable LocalFile temporary;
     private @Nullable LocalFile sideFile;
     private Result.@Nullable Writer sideOutput;
@@ -333,6 +351,13 @@ final class RunStep implements Step {
       results
           .find(side, entry.task())
           .ifPresent(own -> made.add(Holding.of(side, entry.task(), worker, own)));
+      if (entry.original() != Stages.NOBODY) {
+        return;
+      } else if (2 * fetchedBytes > result.bytes()) {
+        storedLast.add(entry);
+      } else {
+        upload(entry);
+      }
     }
 
     /** A pinned task may leave more than its result, and the next epoch may want it elsewhere. */
@@ -532,7 +557,9 @@ final class RunStep implements Step {
               selection instanceof Request.Keys keys
                   ? ahead.read(input, keys, sources, Running.this, alone)
                   : alone.get());
-          costs.fetched.add(blocks.subList(local, blocks.size()));
+          List<Block> fetched = blocks.subList(local, blocks.size());
+          costs.fetched.add(fetched);
+          fetchedBytes += fetched.stream().mapToLong(block -> block.bytes().length()).sum();
         }
         blocks.sort(Comparator.comparingInt(Block::task));
         return blocks;

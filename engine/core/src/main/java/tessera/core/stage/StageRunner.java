@@ -69,15 +69,16 @@ public final class StageRunner {
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     return switch (Wire.decode(Command.class, common)) {
       case Command.Survey _ -> {
-        List<Command.Decision> kept = new ArrayList<>();
-        decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
         List<Command.Begun> begun = live.survey(worker);
         yield reporting(
             new Command.Report(
-                results.holdings(worker), kept, List.of(), begun, results.claims(worker)));
+                results.holdings(worker), decisions(), List.of(), begun, results.claims(worker)));
       }
-      case Command.Keep(List<Command.Decision> kept, byte[] then) -> {
+      case Command.Keep(List<Command.Decision> kept, Optional<String> prefix, byte[] then) -> {
         kept.forEach(each -> decisions.put(each.key(), each.value()));
+        if (worker == 0 && prefix.isPresent()) {
+          store.orElseThrow().uploadPlan(prefix.get(), new StoredResults.Plan(decisions()));
+        }
         yield step(placement, worker, then, own);
       }
       case Command.Run(List<Command.Part> parts, int summaryBytes) -> {
@@ -95,7 +96,7 @@ public final class StageRunner {
             .forEach(part -> lastingStages.add(part.stage()));
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);
         yield new RunStep(
-            parts, summaryBytes, works, backlog, live, results, files, placement, worker);
+            parts, summaryBytes, works, backlog, live, results, store, files, placement, worker);
       }
       case Command.Summarise(long stage) -> {
         int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
@@ -179,6 +180,12 @@ public final class StageRunner {
   /** Drops all other results. The driver's {@link Stages} does not learn of it. */
   void keepOnly(long stage, IntPredicate tasks) {
     results.keepOnly(stage, tasks);
+  }
+
+  private List<Command.Decision> decisions() {
+    List<Command.Decision> kept = new ArrayList<>();
+    decisions.forEach((key, value) -> kept.add(new Command.Decision(key, value, 1)));
+    return kept;
   }
 
   private BiFunction<byte[], Placement.Machine, Work> definitionOf(String kind) {

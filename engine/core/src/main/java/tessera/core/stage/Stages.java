@@ -53,6 +53,9 @@ public final class Stages {
   /** They go with the next command, since even an empty step takes long on a large cluster. */
   private final List<Command.Decision> unsent = new ArrayList<>();
 
+  /** Whether the store lacks some of those. */
+  private boolean planHasGrown;
+
   /** The stages that this epoch has asked for, and all that they read. */
   private final Map<Long, Stage> used = new TreeMap<>();
 
@@ -102,14 +105,20 @@ public final class Stages {
     }
     Command.Decision known = decisions.get(id);
     byte[] value = known == null ? Wire.encode(type, decider.decide()) : known.value();
-    if (known == null || known.keepers() < placement().workers()) {
-      unsent.add(new Command.Decision(id, value, placement().workers()));
-      decisions.put(id, unsent.getLast());
-    }
-    if (known == null) {
-      stored.uploadPlan(decisions.values());
+    share(known == null ? new Command.Decision(id, value, 0) : known);
+    if (known == null && stored.prefix().isPresent()) {
+      // The worker that copies the plan to the store must have all of it.
+      List.copyOf(decisions.values()).forEach(this::share);
+      planHasGrown = true;
     }
     return Wire.decode(type, value);
+  }
+
+  private void share(Command.Decision decision) {
+    if (decision.keepers() < placement().workers()) {
+      unsent.add(new Command.Decision(decision.key(), decision.value(), placement().workers()));
+      decisions.put(decision.key(), unsent.getLast());
+    }
   }
 
   /** Makes all results of the stages exist. Those that do not depend on each other run together. */
@@ -300,7 +309,7 @@ public final class Stages {
       holdings.addAll(made.holdings());
       summaries = made.summaries();
       steps.progressed(made.holdings().size());
-      stored.upload(used.values());
+      stored.made(made.holdings());
     }
     return summaries;
   }
@@ -308,8 +317,10 @@ public final class Stages {
   private Command.Report run(Command command, Map<Integer, byte[]> own) {
     byte[] encoded = Wire.encode(Command.class, command);
     if (!unsent.isEmpty()) {
-      encoded = Wire.encode(Command.class, new Command.Keep(unsent, encoded));
+      Optional<String> store = stored.prefix().filter(_ -> planHasGrown);
+      encoded = Wire.encode(Command.class, new Command.Keep(unsent, store, encoded));
       unsent.clear();
+      planHasGrown = false;
     }
     return Wire.decode(Command.Report.class, steps.run(encoded, own));
   }

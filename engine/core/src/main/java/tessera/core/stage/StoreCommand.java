@@ -18,9 +18,6 @@ sealed interface StoreCommand {
    */
   record Upload(List<Wanted> results, boolean lacking) implements StoreCommand {}
 
-  /** Copy all of the load's decisions, so encoded, in the background. */
-  record UploadPlan(byte[] decisions) implements StoreCommand {}
-
   /** Wait for your uploads, for as long as they keep ending. */
   record Finish() implements StoreCommand {}
 

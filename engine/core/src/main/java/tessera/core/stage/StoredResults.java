@@ -24,7 +24,7 @@ final class StoredResults {
   private record Key(long stage, int task) {}
 
   /** All decisions in one file, since some of one plan with some of another could be wrong. */
-  private record Plan(List<Command.Decision> decisions) {}
+  record Plan(List<Command.Decision> decisions) {}
 
   private final Steps steps;
   private final Holdings holdings;
@@ -54,10 +54,22 @@ final class StoredResults {
     }
   }
 
-  void uploadPlan(Collection<Command.Decision> decisions) {
+  /** That of the names of the table's files. */
+  Optional<String> prefix() {
+    return steps.store().map(Steps.StorePlace::prefix);
+  }
+
+  /** What workers are told of a stage that they run, so that no further step has them copy it. */
+  Optional<Command.Storing> storingOf(Stage stage) {
+    return prefix()
+        .filter(_ -> isStored(stage))
+        .map(prefix -> new Command.Storing(prefix, stage.storing == Stage.Storing.ALWAYS));
+  }
+
+  /** These results have just been made, by workers that were told how to store them. */
+  void made(List<Holding> results) {
     if (steps.store().isPresent()) {
-      byte[] plan = Wire.encode(Plan.class, new Plan(List.copyOf(decisions)));
-      run(Map.of(0, plan), StoreCommand.UploadPlan::new);
+      results.forEach(each -> uploaded.add(new Key(each.stage(), each.task())));
     }
   }
 
