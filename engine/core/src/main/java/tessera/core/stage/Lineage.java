@@ -156,7 +156,13 @@ final class Lineage {
       List<Inbox.Cells> cells = holdings.cellOwners.assign(stage, placement);
       parts.add(
           new Command.Part(
-              stage.identity(), stage.kind, stage.command, stage.shared, inputs, cells, stored.storingOf(stage)));
+              stage.identity(),
+              stage.kind,
+              stage.command,
+              stage.shared,
+              inputs,
+              cells,
+              stored.storingOf(stage)));
     }
     boolean copies = entries.stream().allMatch(each -> each.original() != Stages.NOBODY);
     String activity = copies ? "copying" : parts.getFirst().kind();

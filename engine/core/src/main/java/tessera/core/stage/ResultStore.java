@@ -83,27 +83,27 @@ final class ResultStore {
     return new StoreStep(prefix, worker, heapBytes, own);
   }
 
-    /** See {@link StoreCommand.Upload}. */
- void uploadIfWorthIt(String prefix, StoreCommand.Wanted wanted, boolean lacking) {
-      Result result = results.get(wanted.stage(), wanted.task());
-      if (!lacking && locationOf(wanted.stage(), wanted.task(), result.blocks()).isPresent()) {
-        return;
-      }
-      if (wanted.always()
-          || result.nanos
-              > LEAST_NANOS_PER_BYTE * ResultFile.bytesOf(result.blocks()) + LEAST_NANOS) {
-        upload(
-            prefix,
-            wanted.stage(),
-            wanted.task(),
-            () ->
-                results
-                    .find(wanted.stage(), wanted.task())
-                    .filter(result::equals)
-                    .map(Result::blocks)
-                    .orElse(List.of()));
-      }
+  /** See {@link StoreCommand.Upload}. */
+  void uploadIfWorthIt(String prefix, StoreCommand.Wanted wanted, boolean lacking) {
+    Result result = results.get(wanted.stage(), wanted.task());
+    if (!lacking && locationOf(wanted.stage(), wanted.task(), result.blocks()).isPresent()) {
+      return;
     }
+    if (wanted.always()
+        || result.nanos
+            > LEAST_NANOS_PER_BYTE * ResultFile.bytesOf(result.blocks()) + LEAST_NANOS) {
+      upload(
+          prefix,
+          wanted.stage(),
+          wanted.task(),
+          () ->
+              results
+                  .find(wanted.stage(), wanted.task())
+                  .filter(result::equals)
+                  .map(Result::blocks)
+                  .orElse(List.of()));
+    }
+  }
 
   /** Copies all of the load's decisions in the background. */
   void uploadPlan(String prefix, StoredResults.Plan plan) {

@@ -282,7 +282,15 @@ final class Loader {
           Optional<double[]> maxVertices = last ? checkMemory(summary) : Optional.empty();
           if (maxVertices.isPresent()) {
             RowSummary.Detail detail = detailFor(summary.vertices(), maxVertices.get());
-            summary = summary.ifDense(placement.workers()).orElseGet(() -> summarise(rows, writers, detail));
+            summary =
+                summary
+                    .ifDense(placement.workers())
+                    .orElseGet(() -> summarise(rows, writers, detail));
+          }
+          Optional<RowSource.Names> names = last ? source.names() : Optional.empty();
+          if (names.isPresent()) {
+            summary =
+                summary.orElseNear(names.get().firstIds(), writersOf(names.get().stage(), speeds));
           }
           return new Plan(
               RangePartitioner.cut(summary, placement, speeds, version, maxVertices),
@@ -297,11 +305,12 @@ final class Loader {
    */
   private List<int[]> writersOf(List<RowStage> rows, double[] speeds) {
     stages.require(rows.stream().map(RowStage::stage).toArray(Stage[]::new));
+    return rows.stream().map(each -> writersOf(each.stage(), speeds)).toList();
+  }
+
+  private int[] writersOf(Stage stage, double[] speeds) {
     boolean asPlanned = !stages.isResumed() && Arrays.stream(speeds).allMatch(speed -> speed == 1);
-    return rows.stream()
-        .map(RowStage::stage)
-        .map(stage -> asPlanned ? stages.plannedWorkers(stage) : stages.holders(stage))
-        .toList();
+    return asPlanned ? stages.plannedWorkers(stage) : stages.holders(stage);
   }
 
   private RowSummary summarise(List<RowStage> rows, List<int[]> writers, RowSummary.Detail detail) {

@@ -197,7 +197,8 @@ public record RowSummary(
       return Optional.empty();
     }
     int shift = Bits.toHold(span / DENSE_SAMPLES_PER_WORKER / workerCount);
-    long[] ids = LongStream.rangeClosed(0, (span - 1) >> shift).map(i -> least + (i << shift)).toArray();
+    long[] ids =
+        LongStream.rangeClosed(0, (span - 1) >> shift).map(i -> least + (i << shift)).toArray();
     return Optional.of(new RowSummary(workers, least, most, edges, hasWeights, shift, ids));
   }
 
