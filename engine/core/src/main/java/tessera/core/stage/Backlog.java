@@ -100,7 +100,7 @@ final class Backlog {
    * @param victims whom it may steal from
    * @param backsUp whether any task of the step may be run twice
    */
-  record Share(List<Unclaimed> tasks, int[] victims, boolean backsUp) {}
+  record Share(List<Unclaimed> tasks, int[] victims, boolean backsUp, Spares.Order spares) {}
 
   /**
    * @param count how many tasks are unclaimed, or are running and might yet need a backup
@@ -147,6 +147,7 @@ final class Backlog {
   private final boolean warm;
   private LongSupplier clock = () -> 0;
   private int stolen;
+  private int sparesClaimed;
   private volatile boolean victimsAreEmpty;
 
   Backlog(int worker, int workers, List<Pace> paces, byte[] share) {
@@ -160,7 +161,10 @@ final class Backlog {
 
   /** In the driver: what to tell each worker, given an offer for each entry. */
   static Map<Integer, byte[]> shares(
-      List<Entry> entries, List<Stage.Offer> offers, Placement placement) {
+      List<Entry> entries,
+      List<Stage.Offer> offers,
+      List<Spares.Order> spares,
+      Placement placement) {
     int workers = placement.workers();
     int[] counts = new int[workers];
     offers.forEach(offer -> counts[offer.worker()]++);
@@ -181,7 +185,11 @@ final class Backlog {
     Map<Integer, byte[]> shares = new HashMap<>();
     for (int worker = 0; worker < workers; worker++) {
       Share share =
-          new Share(inRunningOrder(own.get(worker)), withMost(stealable.get(worker)), backsUp);
+          new Share(
+              inRunningOrder(own.get(worker)),
+              withMost(stealable.get(worker)),
+              backsUp,
+              spares.get(worker));
       shares.put(worker, Wire.encode(Share.class, share));
     }
     return shares;
@@ -191,6 +199,13 @@ final class Backlog {
   Optional<Run> claim(TaskThread thread) {
     Optional<Run> own = claimOwn(thread);
     return own.isPresent() || isSlow() ? own : steal(thread);
+  }
+
+  /** The next result to copy, if that may still be begun so long after the start of the step. */
+  synchronized Optional<Spares.Wanted> claimSpare(long elapsedNanos) {
+    return elapsedNanos < share.spares.nanos() && sparesClaimed < share.spares.results().size()
+        ? Optional.of(share.spares.results().get(sparesClaimed++))
+        : Optional.empty();
   }
 
   /** See {@link Task#foresee}. */

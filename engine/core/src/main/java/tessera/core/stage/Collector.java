@@ -30,7 +30,7 @@ final class Collector {
   private static final int DISK_FRACTION = 4;
 
   /** The step ends only with its sweep, so that takes few results from each holder. */
-  private static final int MAX_RESULTS_PER_HOLDER = 4;
+  private static final int MAX_RESULTS_PER_HOLDER = 8;
 
   /** The answer to {@link Request.Finished}. */
   record Listing(int[] tasks, long[] digests) {}

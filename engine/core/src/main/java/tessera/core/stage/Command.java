@@ -71,13 +71,14 @@ sealed interface Command {
   /** A task that a worker has been running since an earlier epoch. */
   record Begun(long stage, int task, int worker) {}
 
-  /** What some workers report on any command. */
+  /** What some workers report on any command. For {@code interruptions}, see {@link Spares}. */
   record Report(
       List<Holding> holdings,
       List<Decision> decisions,
       List<Summary> summaries,
       List<Begun> begun,
-      List<Claim> claims) {
+      List<Claim> claims,
+      List<Integer> interruptions) {
     static final Report EMPTY = of(List.of());
 
     static Report of(List<Holding> holdings) {
@@ -85,7 +86,7 @@ sealed interface Command {
     }
 
     static Report of(List<Holding> holdings, List<Summary> summaries) {
-      return new Report(holdings, List.of(), summaries, List.of(), List.of());
+      return new Report(holdings, List.of(), summaries, List.of(), List.of(), List.of());
     }
 
     Report with(Report other) {
@@ -101,7 +102,8 @@ sealed interface Command {
           List.copyOf(distinct.values()),
           both(summaries, other.summaries),
           both(begun, other.begun),
-          both(claims, other.claims));
+          both(claims, other.claims),
+          both(interruptions, other.interruptions));
     }
 
     private static <T> List<T> both(List<T> one, List<T> other) {

@@ -104,6 +104,17 @@ final class Holdings {
         .sum();
   }
 
+  /** Of those of a stage's results that were computed where they are. */
+  long meanNanosOf(Stage stage) {
+    return (long)
+        byStage.getOrDefault(stage.identity(), Map.of()).values().stream()
+            .flatMap(List::stream)
+            .mapToLong(Holding::nanos)
+            .filter(nanos -> nanos > 0)
+            .average()
+            .orElse(0);
+  }
+
   /** Those that have any result. */
   Set<Long> stages() {
     return byStage.keySet();

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.protocol.Placement;
 
@@ -50,11 +51,13 @@ final class Lineage {
   private final Map<Long, Missing> missing = new LinkedHashMap<>();
 
   private final StoredResults stored;
+  private final Spares spares;
 
   /** The files in the store that stand in for missing results, and who is to read each. */
   private final Map<StoreCommand.Name, Integer> downloads = new LinkedHashMap<>();
 
-  Lineage(Holdings holdings, StoredResults stored, Placement placement) {
+  Lineage(Holdings holdings, StoredResults stored, Spares spares, Placement placement) {
+    this.spares = spares;
     this.stored = stored;
     this.holdings = holdings;
     this.placement = placement;
@@ -166,7 +169,10 @@ final class Lineage {
     }
     boolean copies = entries.stream().allMatch(each -> each.original() != Stages.NOBODY);
     String activity = copies ? "copying" : parts.getFirst().kind();
-    return Optional.of(new Wave(parts, Backlog.shares(entries, offers, placement), activity));
+    List<Spares.Order> orders =
+        spares.plan(offers.stream().map(Stage.Offer::worker).collect(Collectors.toSet()));
+    return Optional.of(
+        new Wave(parts, Backlog.shares(entries, offers, orders, placement), activity));
   }
 
   /** Who is offered each of some ascending tasks. */

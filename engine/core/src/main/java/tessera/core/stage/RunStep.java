@@ -104,13 +104,16 @@ final class RunStep implements Step {
       threads.forEach(
           width,
           (thread, _) -> {
-            costs.begin(thread.nowNanos());
+            long startNanos = thread.nowNanos();
+            costs.begin(startNanos);
             clock = thread;
             runAll(backlog::claim, thread);
             int left = claiming.decrementAndGet();
-            if (left == 0) {
+            // A sweep after the last task would only hold the step up.
+            if (left <= 1) {
               collectors.forEach(each -> each.ifPresent(Collector::stop));
             }
+            copySpares(startNanos, thread);
             if (left < MAX_WATCHERS) {
               runAll(backlog::backUp, thread);
             }
@@ -298,6 +301,25 @@ final class RunStep implements Step {
     }
   }
 
+  /** A copy is only a convenience, so it leaves the disk as much room as the results take. */
+  private void copySpares(long startNanos, TaskThread thread) {
+    for (var next = backlog.claimSpare(thread.nowNanos() - startNanos);
+        next.isPresent() && files.freeBytes() > results.diskBytes();
+        next = backlog.claimSpare(thread.nowNanos() - startNanos)) {
+      long stage = next.get().stage();
+      int task = next.get().task();
+      LocalFile file = results.takeFile(stage, machine.heapBytes());
+      try {
+        Result copy =
+            new Transfer(thread, worker, machine).copy(stage, task, next.get().holder(), file);
+        results.putIfAbsent(stage, task, copy);
+        made.add(Holding.of(stage, task, worker, results.get(stage, task)));
+      } finally {
+        results.giveBack(stage, file);
+      }
+    }
+  }
+
   private final class Running implements TaskThread {
     private final Backlog.Run run;
     private final Backlog.Entry entry;
@@ -370,7 +392,10 @@ final class RunStep implements Step {
       ahead.acquire();
       boolean finished = false;
       try {
-        Result result = entry.original() == Stages.NOBODY ? compute(file) : copy(file);
+        Result result =
+            entry.original() == Stages.NOBODY
+                ? compute(file)
+                : transfer().copy(part.stage(), entry.task(), entry.original(), file);
         results.put(part.stage(), entry.task(), result);
         finished = true;
         writtenBytes = result.bytes();
@@ -396,11 +421,6 @@ final class RunStep implements Step {
         costs.written.add(beside.blocks());
       }
       return output.finish(summary, nowNanos() - startNanos);
-    }
-
-    private Result copy(LocalFile file) {
-      var holder = new TreeMap<>(Map.of(entry.original(), new int[] {entry.task()}));
-      return Result.Writer.copy(transfer().fetch(part.stage(), holder, new Request.Whole(), file));
     }
 
     private Transfer transfer() {

@@ -46,6 +46,10 @@ public final class StageRunner {
   private final Set<String> lastingKinds = new HashSet<>();
   final Set<Long> lastingStages = new ConcurrentSkipListSet<>();
 
+  // Since the last rounds: whether this epoch has had a step of tasks, and how many before it had.
+  private boolean hasRunTasks;
+  private int interruptions;
+
   public StageRunner(LocalFiles files) {
     this.files = files;
     results = new Results(files);
@@ -69,10 +73,17 @@ public final class StageRunner {
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     return switch (Wire.decode(Command.class, common)) {
       case Command.Survey _ -> {
+        interruptions += hasRunTasks ? 1 : 0;
+        hasRunTasks = false;
         List<Command.Begun> begun = live.survey(worker);
         yield reporting(
             new Command.Report(
-                results.holdings(worker), decisions(), List.of(), begun, results.claims(worker)));
+                results.holdings(worker),
+                decisions(),
+                List.of(),
+                begun,
+                results.claims(worker),
+                List.of(interruptions)));
       }
       case Command.Keep(List<Command.Decision> kept, Optional<String> prefix, byte[] then) -> {
         kept.forEach(each -> decisions.put(each.key(), each.value()));
@@ -82,6 +93,7 @@ public final class StageRunner {
         yield step(placement, worker, then, own);
       }
       case Command.Run(List<Command.Part> parts, int summaryBytes) -> {
+        hasRunTasks = true;
         Placement.Machine machine = placement.machines().get(worker);
         List<Work> works =
             parts.stream()
@@ -173,6 +185,8 @@ public final class StageRunner {
    * take more of the heap than this. Those that are {@linkplain #readBesideSteps being read} stay.
    */
   public void makeWay(long heapBytes) {
+    hasRunTasks = false;
+    interruptions = 0;
     live.stopAll();
     results.makeWay(heapBytes);
   }

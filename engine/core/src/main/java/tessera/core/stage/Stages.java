@@ -45,6 +45,7 @@ public final class Stages {
   private final Steps steps;
   private final Holdings holdings = new Holdings();
   private final StoredResults stored;
+  private final Spares spares;
   private final boolean resumed;
   private final Map<Long, Command.Decision> decisions = new HashMap<>();
 
@@ -67,6 +68,7 @@ public final class Stages {
     holdings.addAll(held.holdings());
     held.begun().forEach(holdings::addBegun);
     held.claims().forEach(holdings.cellOwners::add);
+    spares = new Spares(holdings, held.interruptions());
     resumed = !held.holdings().isEmpty();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =
@@ -260,6 +262,7 @@ public final class Stages {
 
   /** Counts a stage, and all that it reads, as used by this epoch. */
   public void use(Stage stage) {
+    spares.consider(stage);
     if (used.put(stage.identity(), stage) == null) {
       stage.inputs.forEach(input -> use(input.stage()));
     }
@@ -275,7 +278,7 @@ public final class Stages {
 
   private Lineage lineage(Stage... stages) {
     Arrays.stream(stages).forEach(this::use);
-    return new Lineage(holdings, stored, placement());
+    return new Lineage(holdings, stored, spares, placement());
   }
 
   private void run(Consumer<Lineage> wanting, Stage... stages) {

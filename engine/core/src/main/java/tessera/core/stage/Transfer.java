@@ -7,9 +7,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -81,6 +83,12 @@ final class Transfer {
   /** For work beside a thread, whose waits are not that thread's. */
   static Transfer inBackground(TaskThread thread, int self, Placement.Machine machine) {
     return new Transfer(thread, thread::awaitDetached, self, machine);
+  }
+
+  /** A whole result. */
+  Result copy(long stage, int task, int holder, LocalFile into) {
+    var tasks = new TreeMap<>(Map.of(holder, new int[] {task}));
+    return Result.Writer.copy(fetch(stage, tasks, new Request.Whole(), into));
   }
 
   /** Returns the blocks, those of each task in their order. */

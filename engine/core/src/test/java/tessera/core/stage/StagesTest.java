@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
@@ -29,6 +31,7 @@ import tessera.protocol.Wire;
 class StagesTest {
   private static final int MAPS = 24;
   private static final int BUCKETS = 8;
+  private static final int FREE_DEATHS = 3;
 
   /** Task t gives bucket b the number 100 t + b. */
   private static final Stage MAP = Stage.of("map", new byte[0], MAPS);
@@ -69,6 +72,32 @@ class StagesTest {
     assertThat(ran)
         .containsExactlyInAnyOrder(
             "map 0", "map 1", "map 2", "map 3", "map 4", "map 5", "sum 0", "sum 1");
+  }
+
+  /** Without copies, each death would cost four maps. */
+  @Test
+  void loadThatIsInterruptedAgainAndAgainComesToLoseNothing() {
+    List<StageRunner> workers = new ArrayList<>(workers(6));
+    Random random = new Random(1);
+    List<Integer> repeated = new ArrayList<>();
+    for (int death = 0; death < 40; death++) {
+      ran.clear();
+      ThreadedWorkers steps = inTurn(List.copyOf(workers));
+      beforeMap = (_, _) -> steps.clock.addAndGet(1000);
+      // So that every epoch has a wave.
+      Stage next = Stage.of("sum", bytes(death), 1).reading(MAP, _ -> new int[0]);
+      new Stages(steps).require(MAP, next);
+      repeated.add(ran.size() - 1);
+      if (death < FREE_DEATHS) {
+        assertThat(steps.answeredBytes).as("copied after %d deaths", death).hasValue(0);
+      }
+      workers.set(random.nextInt(workers.size()), worker());
+    }
+
+    assertThat(repeated.subList(0, FREE_DEATHS)).allMatch(count -> count > 0);
+    assertThat(repeated.stream().skip(10).mapToInt(count -> count).average().orElseThrow())
+        .isLessThan(0.5);
+    assertThat(sums(epoch(workers))).isEqualTo(SUMS);
   }
 
   @Test

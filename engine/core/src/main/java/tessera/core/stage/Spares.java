@@ -1,0 +1,109 @@
+package tessera.core.stage;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Plans second copies of results for a load that keeps being interrupted, in one epoch.
+ *
+ * <p>A task that reads a whole stage can run only when every result of that is there. If deaths
+ * come sooner than a lost result can be made again, that moment never comes. But most workers are
+ * idle during such a repair, so they copy results that only one worker has. They do so in an
+ * epoch's first wave, and for no longer than a repair takes. A load that meets few deaths pays
+ * nothing. See journal/decisions/spare-results.md.
+ */
+final class Spares {
+  private static final int FREE_INTERRUPTIONS = 2;
+
+  /** A copy does not say how long its task took, and in the end there may be only copies. */
+  private static final long MIN_NANOS = 1_000_000_000;
+
+  /** A result to copy from its holder. */
+  record Wanted(long stage, int task, int holder) {}
+
+  /**
+   * What one worker is to copy once it has no task to run, the most valuable first.
+   *
+   * @param nanos it begins no copy later than this after the start of the step
+   */
+  record Order(List<Wanted> results, long nanos) {
+    static final Order NONE = new Order(List.of(), 0);
+  }
+
+  private final Holdings holdings;
+  private final int workers;
+  private final Map<Long, Stage> stages = new HashMap<>();
+
+  /** A stage may come again in a form that does not say so. */
+  private final Set<Long> uncopiable = new HashSet<>();
+
+  private boolean due;
+
+  /**
+   * @param interruptions for each worker, how many epochs it has seen run tasks and not reach the
+   *     rounds
+   */
+  Spares(Holdings holdings, List<Integer> interruptions) {
+    this.holdings = holdings;
+    workers = interruptions.size();
+    due =
+        workers > 1
+            && interruptions.stream().sorted().toList().get(workers / 2) > FREE_INTERRUPTIONS;
+  }
+
+  /** Says that the load may need a stage's results. */
+  void consider(Stage stage) {
+    Stage main = stage.sideOf.orElse(stage);
+    stages.put(main.identity(), main);
+    if (!main.canBeCopied) {
+      uncopiable.add(main.identity());
+    }
+  }
+
+  /** For each worker, given those that have tasks in the next wave. */
+  List<Order> plan(Set<Integer> busy) {
+    if (!due) {
+      return Stream.generate(() -> Order.NONE).limit(workers).toList();
+    }
+    due = false;
+    int[] idle = IntStream.range(0, workers).filter(worker -> !busy.contains(worker)).toArray();
+    int[] takers = 2 * idle.length > workers ? idle : IntStream.range(0, workers).toArray();
+    List<ArrayList<Wanted>> wanted =
+        Stream.generate(ArrayList<Wanted>::new).limit(workers).toList();
+    for (Stage stage : latestFirst()) {
+      for (int task = 0; task < stage.tasks(); task++) {
+        for (Stage part : List.of(stage.side(), stage)) {
+          Optional<Integer> holder = holdings.soleHolder(part, task);
+          if (holder.isPresent()) {
+            int taker = takers[task % takers.length];
+            taker = taker == holder.get() ? takers[(task + 1) % takers.length] : taker;
+            wanted.get(taker).add(new Wanted(part.identity(), task, holder.get()));
+          }
+        }
+      }
+    }
+    long nanos =
+        stages.values().stream().mapToLong(holdings::meanNanosOf).reduce(MIN_NANOS, Math::max);
+    return wanted.stream().map(each -> new Order(each, nanos)).toList();
+  }
+
+  /** A later result makes those that it was made from unnecessary. */
+  private List<Stage> latestFirst() {
+    return stages.values().stream()
+        .filter(stage -> !uncopiable.contains(stage.identity()))
+        .sorted(Comparator.comparingInt(Spares::depthOf).reversed().thenComparing(Stage::identity))
+        .toList();
+  }
+
+  private static int depthOf(Stage stage) {
+    return 1 + stage.inputs.stream().mapToInt(input -> depthOf(input.stage())).max().orElse(0);
+  }
+}
