@@ -20,6 +20,7 @@ import tessera.simulation.invariant.NobodyIsEvicted;
 import tessera.simulation.invariant.NobodyIsGivenUp;
 import tessera.simulation.invariant.OnlySlowMachinesAreBlamed;
 import tessera.simulation.invariant.ReleasedMeansCopied;
+import tessera.simulation.invariant.ReservesSendNothing;
 import tessera.simulation.invariant.SlowWorkerIsLeftOut;
 import tessera.simulation.workload.BackupOperator;
 import tessera.simulation.workload.ComparedWorkload;
@@ -91,6 +92,9 @@ public final class Simulation {
 
   /** In the billion seeds from this one, kernels that write output are often slow, and are lent. */
   public static final long FIRST_LENDING_SEED = 47_000_000_000L;
+
+  /** In the billion seeds from this one, workers change their speeds, and faults aim at moves. */
+  public static final long FIRST_UNEVEN_SEED = 49_000_000_000L;
 
   /** In the billion seeds from this one, jobs send messages and build graphs. */
   public static final long FIRST_BUILDING_SEED = 55_000_000_000L;
@@ -199,7 +203,7 @@ public final class Simulation {
       kind = SLOW_MACHINE_KIND;
     } else if (firstSeedOfRange == FIRST_STEADY_SEED) {
       kind = STEADY_KIND;
-    } else if (firstSeedOfRange == FIRST_LENDING_SEED) {
+    } else if (firstSeedOfRange == FIRST_LENDING_SEED || firstSeedOfRange == FIRST_UNEVEN_SEED) {
       // The other kinds take a slow kernel for a healthy machine that is wrongly blamed.
       kind = PAUSES_KIND + 1;
     }
@@ -262,6 +266,9 @@ public final class Simulation {
     nemesis.damage().beforeErasingReleased(new ReleasedMeansCopied(cluster)::released);
     if (firstSeedOfRange == FIRST_LOAD_SEED) {
       nemesis.aimAtLoads();
+    } else if (firstSeedOfRange == FIRST_UNEVEN_SEED) {
+      nemesis.aimAtMoves();
+      world.addObserver(new ReservesSendNothing(cluster));
     }
     if (oneSlowMachine) {
       new SlowWorkerIsLeftOut(
@@ -386,6 +393,9 @@ public final class Simulation {
     }
     if (firstSeedOfRange == FIRST_LENDING_SEED) {
       return LendingWorkload.random(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_UNEVEN_SEED) {
+      return ComparedWorkload.uneven(cluster, name);
     }
     if (firstSeedOfRange == FIRST_REPEATING_SEED) {
       return ComparedWorkload.repeating(cluster, name);

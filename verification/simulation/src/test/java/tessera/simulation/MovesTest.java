@@ -54,7 +54,9 @@ class MovesTest {
     JOINING,
     HALF_SPEED,
     STARVED,
-    DEATHS,
+/** They get all the processor time that they ask for, so only rounds show it. */
+TWO_SLOW_CLOCKS,
+DEATHS,
     DEATHS_DURING_A_RELOAD,
     /** Three of one group of holders. */
     LOST_CHECKPOINT
@@ -83,6 +85,7 @@ class MovesTest {
   private final Set<String> phases = new LinkedHashSet<>();
 
   private boolean ranTasks;
+private final List<Machine> slowClocks = new ArrayList<>();
 
   @ParameterizedTest
   @EnumSource
@@ -112,6 +115,21 @@ class MovesTest {
     List<Double> seconds = figures(ending, "round", "seconds");
     assertThat(figures(ending, "moved", "workers")).hasSizeBetween(1, 2).containsOnly(4.0);
     assertThat(mean(seconds.subList(20, rounds))).isLessThan(1.35 * mean(seconds.subList(0, 2)));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NUMBERS", "NAMES"})
+  void twoOfSixteenWorkersAtAThirdOfTheSpeedBecomeReservesWithinAFewRounds(Work work) {
+    workers = 16;
+    partitions = 256;
+    kernelWork = 10;
+    Ending ending = run(work, Change.TWO_SLOW_CLOCKS);
+
+    List<Double> seconds = figures(ending, "round", "seconds");
+    assertThat(figures(ending, "moved", "workers")).containsExactly(16.0);
+    assertThat(figures(ending, "moved", "from_round").getFirst()).isLessThanOrEqualTo(changeRound + 5);
+    assertThat(mean(seconds.subList(10, rounds))).isLessThan(1.3 * mean(seconds.subList(0, 2)));
+    assertThat(ranTasks).isFalse();
   }
 
   @Test
@@ -278,7 +296,8 @@ class MovesTest {
               giver(), Duration.ofSeconds(25), _ -> CountingCluster.takeAway(giver()));
       case JOINING -> IntStream.range(0, newcomers).forEach(_ -> cluster.addWorker());
       case HALF_SPEED -> giver().setSlowness(2);
-      case STARVED -> giver().setSlowness(10);
+      case TWO_SLOW_CLOCKS -> slowClocks.addAll(cluster.workers().subList(1, 3));
+case STARVED -> giver().setSlowness(10);
       case LOST_CHECKPOINT ->
           IntStream.of(0, 2, 4).mapToObj(cluster.workers()::get).forEach(Machine::kill);
       case DEATHS_DURING_A_RELOAD -> {
@@ -379,7 +398,8 @@ class MovesTest {
 
   private <A> Kernel.Body<A> slowed(Kernel.Body<A> body) {
     return (partition, argument) -> {
-      IntStream.range(0, kernelWork).forEach(_ -> cluster.world().compute());
+      int times = slowClocks.contains(cluster.world().currentMachine()) ? 3 : 1;
+IntStream.range(0, times * kernelWork).forEach(_ -> cluster.world().compute());
       body.run(partition, argument);
     };
   }

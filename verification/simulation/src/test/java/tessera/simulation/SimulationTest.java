@@ -108,6 +108,19 @@ public class SimulationTest {
   }
 
   @Test
+  void workFollowsChangingSpeedsAndGivesTheSameOutputWhateverFails() {
+    long first = Simulation.FIRST_UNEVEN_SEED;
+    Seeds seeds = Seeds.run(first, first + 99, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            "a move for balance",
+            "faults while a move was prepared",
+            "a reserve took part in a round");
+  }
+
+  @Test
   void jobsThatBuildGraphsGiveTheSameOutputWhateverFails() {
     for (long first :
         List.of(Simulation.FIRST_BUILDING_SEED, Simulation.FIRST_LOST_BUILDING_SEED)) {

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Violation;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.stage.StageRunner;
@@ -283,6 +284,9 @@ public final class LocalGraph {
   }
 
   private void refresh() {
+    if (besideRounds) {
+      throw new Violation("the groups that rounds read were changed beside them");
+    }
     popular = groups.stream().flatMap(group -> group.external().popular().stream()).toList();
     Arrays.fill(byPartition, null);
     partitions().forEach(each -> byPartition[each.partition()] = each);

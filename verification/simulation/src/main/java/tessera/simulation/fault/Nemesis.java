@@ -9,8 +9,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import tessera.protocol.EpochMessage;
+import tessera.protocol.Frames;
+import tessera.protocol.Message;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.world.Disk;
 import tessera.testkit.world.Machine;
@@ -39,7 +43,7 @@ public final class Nemesis implements Observer {
   private int faultsLeft;
   private int undosLeft;
   private int armings;
-  private boolean aimsAtLoads;
+  private Optional<Moment> aim = Optional.empty();
   private Moment awaited = Moment.TASK;
   private long countdown;
 
@@ -49,7 +53,8 @@ public final class Nemesis implements Observer {
     TASK(100),
     FILE(10),
     METADATA_WRITE(2),
-    LOAD_STEP(5);
+    LOAD_STEP(5),
+    MOVE(3);
 
     /** Roughly how many of these a few rounds bring. */
     final int often;
@@ -85,7 +90,13 @@ public final class Nemesis implements Observer {
 
   /** From now on, each fault comes in some step of a load, if there is one soon. */
   public void aimAtLoads() {
-    aimsAtLoads = true;
+    aim = Optional.of(Moment.LOAD_STEP);
+    arm();
+  }
+
+  /** The same for the preparation of a move. */
+  public void aimAtMoves() {
+    aim = Optional.of(Moment.MOVE);
     arm();
   }
 
@@ -135,9 +146,10 @@ public final class Nemesis implements Observer {
 
   private void arm() {
     awaited =
-        aimsAtLoads
-            ? Moment.LOAD_STEP
-            : random.among(List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.METADATA_WRITE));
+        aim.orElseGet(
+            () ->
+                random.among(
+                    List.of(Moment.TASK, Moment.TASK, Moment.FILE, Moment.METADATA_WRITE)));
     countdown = 1L + random.below((random.oneIn(3) ? 1 : 4) * awaited.often);
     int arming = ++armings;
     world
@@ -191,10 +203,23 @@ public final class Nemesis implements Observer {
 
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {
-    if (aimsAtLoads && LoadSteps.begins(cluster, from, to, frame)) {
+    if (awaited == Moment.LOAD_STEP && LoadSteps.begins(cluster, from, to, frame)) {
       world.reach("faults in a step of a load", faultsLeft > 0 && countdown == 1 ? 1 : 0);
       count(Moment.LOAD_STEP, random.among(cluster.workers()));
+    } else if (awaited == Moment.MOVE && preparesAMove(frame)) {
+      world.reach("faults while a move was prepared", faultsLeft > 0 && countdown == 1 ? 1 : 0);
+      count(Moment.MOVE, from);
     }
+  }
+
+  private static boolean preparesAMove(ByteBuffer frame) {
+    return Frames.decode(frame.duplicate()).message() instanceof Message.Envelope envelope
+        && envelope
+            .body()
+            .filter(
+                it ->
+                    it instanceof EpochMessage.HandoverReply || it instanceof EpochMessage.Prepared)
+            .isPresent();
   }
 
   @Override

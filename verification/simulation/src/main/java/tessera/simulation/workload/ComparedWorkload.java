@@ -5,10 +5,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import tessera.api.Job;
 import tessera.simulation.invariant.CrashesLeaveResultsIdentical;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Lines;
 import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.World;
 
 /** One of the {@link BundledJobs}, against a run on one worker with no faults. */
 public final class ComparedWorkload extends Batch {
@@ -45,8 +48,36 @@ public final class ComparedWorkload extends Batch {
         cluster, name, Integer.MIN_VALUE + index, RepeatingJob.ALL.get(index));
   }
 
+  /** With several partitions for each worker, so that shares can differ. */
+  public static ComparedWorkload uneven(Cluster cluster, String name) {
+    World world = cluster.world();
+    int index = world.random().below(UnevenJobs.ALL.size());
+    SingleJobRun job = UnevenJobs.ALL.get(index);
+    long nanos = UnevenJobs.anyKernelNanos(world.random());
+    var workload =
+        new ComparedWorkload(
+            cluster,
+            name,
+            Integer.MAX_VALUE / 2 + index,
+            job,
+            () -> UnevenJobs.slowed(job.job().get(), world, nanos),
+            world.random().between(3, 8) * cluster.shape().workers());
+    workload.submission().onEvent(event -> UnevenJobs.changeSpeeds(cluster, event));
+    return workload;
+  }
+
   private ComparedWorkload(Cluster cluster, String name, int number, SingleJobRun job) {
-    super(cluster, name, job.job(), job.options(), Workload.anyPartitions(cluster));
+    this(cluster, name, number, job, job.job(), Workload.anyPartitions(cluster));
+  }
+
+  private ComparedWorkload(
+      Cluster cluster,
+      String name,
+      int number,
+      SingleJobRun job,
+      Supplier<Job> code,
+      int partitions) {
+    super(cluster, name, code, job.options(), partitions);
     this.number = number;
     this.job = job;
     job.inputs().forEach(world.shared()::put);
