@@ -54,9 +54,9 @@ class MovesTest {
     JOINING,
     HALF_SPEED,
     STARVED,
-/** They get all the processor time that they ask for, so only rounds show it. */
-TWO_SLOW_CLOCKS,
-DEATHS,
+    /** They get all the processor time that they ask for, so only rounds show it. */
+    TWO_SLOW_CLOCKS,
+    DEATHS,
     DEATHS_DURING_A_RELOAD,
     /** Three of one group of holders. */
     LOST_CHECKPOINT
@@ -85,7 +85,7 @@ DEATHS,
   private final Set<String> phases = new LinkedHashSet<>();
 
   private boolean ranTasks;
-private final List<Machine> slowClocks = new ArrayList<>();
+  private final List<Machine> slowClocks = new ArrayList<>();
 
   @ParameterizedTest
   @EnumSource
@@ -127,7 +127,8 @@ private final List<Machine> slowClocks = new ArrayList<>();
 
     List<Double> seconds = figures(ending, "round", "seconds");
     assertThat(figures(ending, "moved", "workers")).containsExactly(16.0);
-    assertThat(figures(ending, "moved", "from_round").getFirst()).isLessThanOrEqualTo(changeRound + 5);
+    assertThat(figures(ending, "moved", "from_round").getFirst())
+        .isLessThanOrEqualTo(changeRound + 5);
     assertThat(mean(seconds.subList(10, rounds))).isLessThan(1.3 * mean(seconds.subList(0, 2)));
     assertThat(ranTasks).isFalse();
   }
@@ -297,7 +298,7 @@ private final List<Machine> slowClocks = new ArrayList<>();
       case JOINING -> IntStream.range(0, newcomers).forEach(_ -> cluster.addWorker());
       case HALF_SPEED -> giver().setSlowness(2);
       case TWO_SLOW_CLOCKS -> slowClocks.addAll(cluster.workers().subList(1, 3));
-case STARVED -> giver().setSlowness(10);
+      case STARVED -> giver().setSlowness(10);
       case LOST_CHECKPOINT ->
           IntStream.of(0, 2, 4).mapToObj(cluster.workers()::get).forEach(Machine::kill);
       case DEATHS_DURING_A_RELOAD -> {
@@ -399,7 +400,7 @@ case STARVED -> giver().setSlowness(10);
   private <A> Kernel.Body<A> slowed(Kernel.Body<A> body) {
     return (partition, argument) -> {
       int times = slowClocks.contains(cluster.world().currentMachine()) ? 3 : 1;
-IntStream.range(0, times * kernelWork).forEach(_ -> cluster.world().compute());
+      IntStream.range(0, times * kernelWork).forEach(_ -> cluster.world().compute());
       body.run(partition, argument);
     };
   }

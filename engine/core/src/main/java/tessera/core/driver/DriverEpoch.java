@@ -211,7 +211,7 @@ public final class DriverEpoch {
     FirstListing.Taken taken =
         new FirstListing(store, volumes, staging, stepsOf(StepKind.COMPARE_VOLUMES, 0))
             .take(declared, job.declaredOutput().map(Output::location));
-    leader.tell(new DriverMessage.Listed(taken.summary(), taken.pages()));
+    leader.tell(new DriverMessage.Listed(taken.summary(), taken.pages(), taken.listing().bytes()));
     return new ListedFiles(store, taken.listing(), volumes, /* loaded= */ false, blocks);
   }
 

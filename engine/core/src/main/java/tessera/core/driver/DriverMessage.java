@@ -195,7 +195,8 @@ public final class DriverMessage {
       implements ToLeader {}
 
   /** The input's one listing, which is to be recorded. */
-  public record Listed(ListingSummary summary, List<byte[]> pages) implements ToLeader {}
+  public record Listed(ListingSummary summary, List<byte[]> pages, long bytes)
+      implements ToLeader {}
 
   /** What is to be recorded. */
   public record Loaded(List<InputTable.Loaded> inputs, Origin origin, List<SavedInput> saved)

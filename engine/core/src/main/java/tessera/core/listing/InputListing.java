@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import tessera.core.input.Deflated;
 import tessera.core.spi.FileStore.Entry;
 import tessera.protocol.Since;
@@ -82,6 +83,15 @@ public record InputListing(
     return namesakes > 1
         ? Optional.empty()
         : Optional.of(Optional.of(siblings.get(at)).filter(each -> !each.isBrokenLink()));
+  }
+
+  /** Of all files in it. */
+  public long bytes() {
+    return Stream.concat(
+            children.values().stream().flatMap(List::stream),
+            described.values().stream().flatMap(Optional::stream))
+        .mapToLong(Entry::bytes)
+        .sum();
   }
 
   /** The key of a directory in {@link #children}, however it is written. */

@@ -1,8 +1,8 @@
 package tessera.simulation.workload;
 
-import static tessera.testkit.world.EventQueue.SECOND;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
+import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.List;
 import java.util.Map;
@@ -54,7 +54,7 @@ final class UnevenJobs {
       int slowness = left > 0 ? random.between(1, 4) : 1;
       cluster.world().log("  " + worker + " now has a slowness of " + slowness);
       worker.setSlowness(slowness);
-cluster.world().eventQueue().after(Math.max(0, left), () -> worker.setSlowness(1));
+      cluster.world().eventQueue().after(Math.max(0, left), () -> worker.setSlowness(1));
     } else if (event.kind().equals("moved")
         && event.get("cause").orElseThrow().contains("unevenly")) {
       cluster.world().reach("a move for balance");

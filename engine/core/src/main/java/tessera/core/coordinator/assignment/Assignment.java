@@ -34,6 +34,11 @@ public final class Assignment {
 
   private static final int LARGE_CLUSTER = 256;
 
+  /** From here on, waiting for few workers to rebuild a lost one costs more than short messages. */
+  private static final long LARGE_INPUT_BYTES_PER_WORKER = 128 << 20;
+
+  private static final int MAX_PARTITIONS = 1 << 16;
+
   /** In shares: for its memory's sake, a worker with so much is given no lost partition. */
   private static final double MAX_SHARE = 1.25;
 
@@ -87,6 +92,28 @@ public final class Assignment {
         .map(JobMetadata.Partitions::count)
         .filter(kept -> given == 0 && kept <= 2 * suited && suited <= 2 * kept)
         .orElse(given);
+  }
+
+  /**
+   * Other owners, if a job that has loaded nothing has too few partitions for so large an input.
+   */
+  public static Optional<Owners> forInputOf(long bytes, JobMetadata metadata) {
+    Owners present = metadata.owners.get().orElseThrow();
+    return metadata.inputs.get().isEmpty()
+            && metadata.checkpoint.get().isEmpty()
+            && requestedPartitions(metadata, present.members()) == 0
+        ? forInputOf(bytes, present)
+        : Optional.empty();
+  }
+
+  static Optional<Owners> forInputOf(long bytes, Owners present) {
+    int workers = present.members().size();
+    int partitions = Math.min(MAX_PARTITIONS, 2 * PARTITIONS_PER_WORKER * workers);
+    return workers > MAX_MEDIUM_CLUSTER
+            && bytes / workers >= LARGE_INPUT_BYTES_PER_WORKER
+            && partitions > present.owners().length
+        ? Optional.of(first(present.members(), partitions))
+        : Optional.empty();
   }
 
   /** Each partition's owner in the first of two plans if that is alive, and else in the second. */

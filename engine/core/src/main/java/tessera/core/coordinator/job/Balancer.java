@@ -51,8 +51,8 @@ final class Balancer {
   /** The least that taking up a partition adds to the pause, in rounds over it. */
   private static final double ADOPTION_ROUNDS = 2;
 
-  /** What it costs a worker to send a partition's input, in the same unit. */
-  private static final double GIVING_ROUNDS = 3;
+  /** What it costs a worker to send a partition, as a part of what it took to build and draft. */
+  private static final double GIVING_COST = 0.25;
 
   /** However fast a worker is, it gets at most so many even shares, for its disk's sake. */
   private static final double MAX_SHARES = 2.5;
@@ -274,7 +274,7 @@ final class Balancer {
     double usualRound = median(Arrays.stream(busy).filter(each -> each > 0));
     double preparingRounds = experience.preparableSeconds() / usualRound;
     double pausingRounds = Math.max(ADOPTION_ROUNDS, experience.unpreparableSeconds() / usualRound);
-    double givingRounds = laidOut && metadata.spec().store().isEmpty() ? GIVING_ROUNDS : 0;
+    double givingRounds = metadata.spec().store().isEmpty() ? GIVING_COST * preparingRounds : 0;
     double meanSize = Arrays.stream(sizes).sum() / sizes.length;
     double[] loaded = model.loaded(after);
     double[] given = model.given(after);

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.checkpoint.RestorePlan;
+import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.checkpoint.SavedHistory;
 import tessera.core.driver.ConsistentCut;
 import tessera.core.driver.DriverEpoch;
@@ -58,6 +59,9 @@ final class Epoch {
 
   /** All is saved, so the next epoch loses nothing. */
   record Move(String cause) implements Outcome {}
+
+  /** Nothing has been loaded yet, and the input turns out to need these owners. */
+  record Repartition(JobMetadata.Owners owners) implements Outcome {}
 
   record ExecutorsExited(String place, Map<Member, ProcessExit> exits) implements Outcome {}
 
@@ -208,7 +212,10 @@ final class Epoch {
       case DriverMessage.OpenKept(var need) ->
           send(new DriverMessage.KeptOpened(tables.open(need, plan.members())));
       case DriverMessage.WriteKept kept -> tables.write(kept, barrier, this::stepDone);
-      case DriverMessage.Listed listed -> metadata.listing.record(listed.summary(), listed.pages());
+      case DriverMessage.Listed listed -> {
+        metadata.listing.record(listed.summary(), listed.pages());
+        return Assignment.forInputOf(listed.bytes(), metadata).map(Repartition::new);
+      }
       case DriverMessage.Loaded loaded -> loaded(loaded);
       case DriverMessage.EarlierInputRevised(byte[] earlier) ->
           metadata.term.write(

@@ -179,6 +179,11 @@ public final class JobRun implements Launcher.Listener {
           recoverOrFail(attempts.deaths(epoch().orElseThrow(), workers));
       case Epoch.Fault(String cause) -> epochFailed(cause);
       case Epoch.Move(String cause) -> replaceEpoch(cause, false);
+      case Epoch.Repartition(var owners) -> {
+        endEpoch();
+        metadata.term.write(metadata.owners.changeTo(owners));
+        tryStartEpoch();
+      }
       case Epoch.ExecutorsExited(String place, var exits) ->
           recoverOrFail(attempts.executorsExited(epoch().orElseThrow(), place, exits));
       case Epoch.Failed(Failure failure) -> failed(failure);

@@ -134,6 +134,17 @@ class AssignmentTest {
     assertThat(Arrays.stream(loads(after)).max()).hasValue(18);
   }
 
+  @Test
+  void largeInputOnAWideClusterGetsSixteenPartitionsAWorkerAndKeepsThem() {
+    Owners usual = Assignment.first(workers(0, 600), 0);
+    assertThat(Assignment.forInputOf(2L << 30, usual)).isEmpty();
+
+    Owners large = Assignment.forInputOf(120L << 30, usual).orElseThrow();
+    assertThat(loads(large)).containsOnly(16);
+    assertThat(Assignment.forInputOf(120L << 30, large)).isEmpty();
+    assertThat(loads(Assignment.whileLoading(large, large.members(), true, 0))).containsOnly(16);
+  }
+
   private static double[] alike(Owners owners) {
     return Arrays.stream(owners.owners()).mapToDouble(_ -> 1).toArray();
   }
