@@ -201,9 +201,9 @@ final class Speller {
 
   /** Adds a field with the name, and leaves it to the lines whether that is spelt. */
   void write(long id, TypedLines lines) {
-    int known = prefetchedAt(id);
-    if (known >= 0) {
-      lines.addText(prefetched.get(known).array(), 0, prefetched.get(known).length());
+    if (!lines.takesPages() || prefetchedAt(id) >= 0) {
+      ByteString name = nameOf(id);
+      lines.addText(name.array(), 0, name.length());
     } else {
       Page page = pageOf(id);
       lines.addText(page, page.indexOf(id));

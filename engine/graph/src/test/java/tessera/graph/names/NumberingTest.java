@@ -522,6 +522,11 @@ class NumberingTest {
     TypedLines lines =
         new TypedLines() {
           @Override
+          public boolean takesPages() {
+            return true;
+          }
+
+          @Override
           public void addText(TextPage page, int index) {
             super.addText(page, index);
             pages.computeIfAbsent(page, _ -> new ArrayList<>()).add(spelt.getLast());

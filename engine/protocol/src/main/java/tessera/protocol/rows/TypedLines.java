@@ -19,7 +19,12 @@ public abstract class TypedLines implements Output.Lines {
   /** The range has been checked. */
   public abstract void addText(byte[] utf8, int offset, int length);
 
-  /** One of a page's texts. Only a file that can copy pages need not have it spelt. */
+  /** Whether these lead to a file that may copy pages. Others are best given texts spelt out. */
+  public boolean takesPages() {
+    return false;
+  }
+
+  /** One of a page's texts. */
   public void addText(TextPage page, int index) {
     page.spell(index, this::addText);
   }

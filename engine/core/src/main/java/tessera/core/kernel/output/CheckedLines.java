@@ -45,6 +45,11 @@ final class CheckedLines extends TypedLines {
   }
 
   @Override
+  public boolean takesPages() {
+    return lines.takesPages();
+  }
+
+  @Override
   public void addText(TextPage page, int index) {
     next(Row.Type.TEXT).addText(page, index);
   }

@@ -94,8 +94,13 @@ public final class ComparedPart extends TypedLines implements Closeable {
   }
 
   @Override
+  public boolean takesPages() {
+    return file instanceof PartRows;
+  }
+
+  @Override
   public void addText(TextPage page, int index) {
-    if (!(file instanceof PartRows)) {
+    if (!takesPages()) {
       super.addText(page, index);
     } else if (held != null) {
       page.spell(
