@@ -17,6 +17,8 @@ public final class DeltaPacking {
   private final long[] deltas = new long[BLOCK];
 
   /**
+   * Writes the first few values.
+   *
    * @param bits 32 or 64: the width in which differences wrap around
    */
   public void write(long[] values, int count, int bits, ByteSink out) {
