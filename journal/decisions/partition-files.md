@@ -1,6 +1,6 @@
 # Built partitions as files
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing for kept graphs. Within a job, [rows move instead](work-follows-speed.md).
 
 **The problem.** A built partition was its rows, which each new owner laid out. On 16 machines with 17.5B links that took 8 s of every recovery and move, on one thread, and a later job could keep nothing of it.
 The obstacle is that a layout is not a partition's. A worker combines the external edges of all the partitions of a group, and each partition's routing table names the groups of all workers.

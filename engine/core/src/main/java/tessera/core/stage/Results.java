@@ -2,7 +2,6 @@ package tessera.core.stage;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,8 +21,7 @@ import tessera.core.input.PagePool;
  * The results that one worker holds. Safe for any thread.
  *
  * <p>A stage's results lie one after another in a few files, one for each task that ran at once,
- * since an open file takes descriptors and a buffer. A file goes when no result has a block in it,
- * and nobody has pinned it.
+ * since an open file takes descriptors and a buffer. A file goes when no result has a block in it.
  */
 final class Results {
   /** So much of the heap may hold results. The rest are left to the page cache and the disk. */
@@ -38,9 +36,6 @@ final class Results {
 
   /** By stage, the files that no task is writing. */
   private final Map<Long, Deque<LocalFile>> idle = new HashMap<>();
-
-  /** The files that are being read beside the steps, once for each reader. */
-  private final List<LocalFile> pinned = new ArrayList<>();
 
   private final Map<Long, Inbox> inboxes = new TreeMap<>();
 
@@ -141,29 +136,6 @@ final class Results {
     return files.contains(file);
   }
 
-  /** Lets these results be read, even if they are dropped, until the returned action is run. */
-  synchronized Runnable pin(Collection<Result> read) {
-    List<LocalFile> own =
-        read.stream()
-            .flatMap(result -> result.blocks().stream())
-            .map(block -> block.bytes().file())
-            .distinct()
-            .toList();
-    pinned.addAll(own);
-    return () -> unpin(own);
-  }
-
-  private synchronized void unpin(List<LocalFile> own) {
-    own.forEach(pinned::remove);
-    own.stream().filter(file -> !files.contains(file)).forEach(this::closeUnlessPinned);
-  }
-
-  private void closeUnlessPinned(LocalFile file) {
-    if (!pinned.contains(file)) {
-      file.close();
-    }
-  }
-
   /** Only while no task runs. */
   synchronized void drop(long[] stages) {
     for (long stage : stages) {
@@ -185,7 +157,7 @@ final class Results {
     for (Map<Integer, Result> results : byStage.values()) {
       results.values().forEach(each -> each.blocks().forEach(b -> used.add(b.bytes().file())));
     }
-    files.stream().filter(file -> !used.contains(file)).forEach(this::closeUnlessPinned);
+    files.stream().filter(file -> !used.contains(file)).forEach(LocalFile::close);
     files.retainAll(used);
     idle.values().forEach(each -> each.retainAll(used));
   }
@@ -216,7 +188,7 @@ final class Results {
     List.copyOf(inboxes.keySet()).forEach(this::closeInbox);
     if (pool.bytes() > heapBytes) {
       heapLimit = 0;
-      files.stream().filter(file -> !pinned.contains(file)).forEach(LocalFile::leavePool);
+      files.forEach(LocalFile::leavePool);
     }
     files.forEach(LocalFile::yieldCache);
   }

@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
@@ -28,12 +27,6 @@ import tessera.protocol.Wire;
  * results and decisions from epoch to epoch. They go when the job's {@link LocalFiles} do.
  */
 public final class StageRunner {
-
-  /** Reads results, by their tasks. */
-  @FunctionalInterface
-  public interface Reader {
-    void read(SortedMap<Integer, Result> results) throws IOException;
-  }
 
   final LocalFiles files;
   final Results results;
@@ -147,25 +140,9 @@ public final class StageRunner {
     }
   }
 
-  /** Reads those of some results that are here, although a step may drop them meanwhile. */
-  public void readBesideSteps(long stage, int[] tasks, Reader reader) throws IOException {
-    SortedMap<Integer, Result> found = new TreeMap<>();
-    Runnable unpin;
-    synchronized (results) {
-      for (int task : tasks) {
-        results.find(stage, task).ifPresent(result -> found.put(task, result));
-      }
-      unpin = results.pin(found.values());
-    }
-    try {
-      reader.read(found);
-    } finally {
-      unpin.run();
-    }
-  }
-
   /**
-   * A result, if this worker holds it. Any thread may ask, but only a step or a round may read it.
+   * A result, if this worker holds it. Any thread may ask, but only a step may read it during the
+   * load. Once the epoch is restored, nothing drops or moves it.
    */
   public Optional<Result> result(long stage, int task) {
     return results.find(stage, task);
@@ -182,7 +159,7 @@ public final class StageRunner {
 
   /**
    * Before rounds: leaves the page cache to other files, and moves the results to the disk if they
-   * take more of the heap than this. Those that are {@linkplain #readBesideSteps being read} stay.
+   * take more of the heap than this.
    */
   public void makeWay(long heapBytes) {
     hasRunTasks = false;

@@ -16,7 +16,7 @@
  * <p>{@code GroupBuilder} drives the first three stages, and {@code KeyExchange} the other two.
  * {@code GraphBuilder} keeps what they have done from one epoch to the next.
  *
- * <p>A partition that has files needs none of this. {@code GroupReader} reads them, and {@code
- * Regrouping} splits and joins groups.
+ * <p>A partition of a kept graph has files, and needs none of this. {@code GroupReader} reads them,
+ * and {@code Regrouping} joins groups.
  */
 package tessera.graph.build;
