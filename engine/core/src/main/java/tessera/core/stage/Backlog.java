@@ -312,7 +312,7 @@ final class Backlog {
   private boolean isOverdue(Run run, Request.BackUp request) {
     double pace = request.paces().get(run.entry.part);
     boolean cold = paces.get(run.entry.part).cost == 0 && !run.entry.begun;
-    long elapsed = clock.getAsLong() - run.startNanos;
+    double elapsed = (double) (clock.getAsLong() - run.startNanos);
     double left = paces().get(run.entry.part) * run.entry.cost - elapsed;
     return (cold && request.warm())
         || Math.max(elapsed, left) > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;

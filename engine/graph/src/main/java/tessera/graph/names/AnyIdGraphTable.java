@@ -105,9 +105,13 @@ public final class AnyIdGraphTable implements KernelInput {
     StageRunner runner = edges.runner();
     runner.define(
         MergeBuckets.KIND,
-        (command, _) ->
+        (command, machine) ->
             new MergeBuckets(
-                Wire.decode(MergeBuckets.Plan.class, command), store, NameBlock.bytesFor(input)));
+                Wire.decode(MergeBuckets.Plan.class, command),
+                store,
+                NameBlock.bytesFor(input),
+                localFiles,
+                machine));
     runner.outlastsLoad(MergeBuckets.KIND);
     NameScan.define(
         runner,

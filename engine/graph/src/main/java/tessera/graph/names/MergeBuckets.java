@@ -12,11 +12,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import tessera.api.BadInputException;
+import tessera.core.input.LocalFile;
+import tessera.core.input.LocalFiles;
+import tessera.core.input.PagePool;
 import tessera.core.spi.FileStore;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.Task;
 import tessera.core.stage.Work;
+import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
@@ -41,6 +45,9 @@ final class MergeBuckets implements Work {
   private static final int NUMBERS = 2;
 
   private static final int KEYS_PER_ABORT_CHECK = 1 << 14;
+
+  /** Beyond this, cache misses cost more than {@link PartialMerge}s do. */
+  private static final int MAX_RUNS_AT_ONCE = 1024;
 
   /**
    * @param location the input's, which is where a saved graph's names are
@@ -67,16 +74,30 @@ final class MergeBuckets implements Work {
     }
   }
 
+  /** Takes the number of each key of each run. */
+  private interface Numbers {
+    void add(int run, long number);
+  }
+
   private final Command command;
   private final boolean oneMachine;
   private final FileStore store;
   private final int blockBytes;
+  private final LocalFiles files;
+
+  // The partial merges take the memory that the scan's chunks had.
+  private final PagePool partialPages = new PagePool();
+  private final long partialBytes;
+
   private final Map<Result, List<KeyIndex>> indexes = new ConcurrentHashMap<>();
 
   /** By a run's key, its {@link NumberLists#slot}. */
   private final Map<Long, Long> slots = new HashMap<>();
 
-  MergeBuckets(Plan plan, FileStore store, int blockBytes) {
+  MergeBuckets(
+      Plan plan, FileStore store, int blockBytes, LocalFiles files, Placement.Machine machine) {
+    this.files = files;
+    partialBytes = RunSizes.memoryOf(machine);
     this.blockBytes = blockBytes;
     command = plan.command;
     oneMachine = plan.oneMachine;
@@ -158,34 +179,56 @@ final class MergeBuckets implements Work {
           .computeIfAbsent(Run.key(block.task(), Runs.runOf(block)), _ -> new ArrayList<>())
           .add(block);
     }
+    long[] ofRuns =
+        byRun.keySet().stream().mapToLong(run -> Objects.requireNonNull(slots.get(run))).toArray();
+    NumberLists lists = new NumberLists(ofRuns, task.output(), NUMBERS);
+    List<List<Block>> runs = List.copyOf(byRun.values());
     try (Packer packer = new Packer()) {
-      List<KeyMerge.Run> runs = new ArrayList<>();
-      byRun.values().forEach(blocks -> runs.add(Runs.open(blocks, packer)));
-      SavedNames.Reader saved =
-          new SavedNames.Reader(store, command.location, argument.saved, argument.range);
-      runs.add(saved);
-      NumberLists lists =
-          new NumberLists(
-              byRun.keySet().stream()
-                  .mapToLong(run -> Objects.requireNonNull(slots.get(run)))
-                  .toArray(),
-              task.output(),
-              NUMBERS);
-      var keys =
-          new NameBlock.Writer(
-              packer,
-              new Packer.Section(task.output(), KEYS, oneMachine),
-              command.numbered,
-              blockBytes);
-      return Wire.encode(
-          Long.class, merge(new KeyMerge(runs, argument.range), lists, saved, keys, task));
+      long count =
+          runs.size() <= MAX_RUNS_AT_ONCE
+              ? merge(Runs.open(runs, packer), lists::add, argument, packer, task)
+              : mergeInTwoLevels(runs, lists, argument, packer, task);
+      lists.flush();
+      return Wire.encode(Long.class, count);
     }
   }
 
-  private long merge(
-      KeyMerge merge, NumberLists lists, SavedNames.Reader saved, NameBlock.Writer keys, Task task)
+  private long mergeInTwoLevels(
+      List<List<Block>> runs, NumberLists lists, Argument argument, Packer packer, Task task)
       throws IOException {
+    try (LocalFile file = files.createIn(partialPages, partialBytes)) {
+      List<PartialMerge> partials = new ArrayList<>();
+      for (int first = 0; first < runs.size(); first += PartialMerge.MAX_RUNS) {
+        var some = runs.subList(first, Math.min(runs.size(), first + PartialMerge.MAX_RUNS));
+        partials.add(
+            new PartialMerge(Runs.open(some, packer), argument.range, file, task.thread()));
+      }
+      long count =
+          merge(
+              partials, (run, number) -> partials.get(run).number(number), argument, packer, task);
+      for (int each = 0; each < partials.size() && !command.numbered; each++) {
+        partials.get(each).distribute(lists, each * PartialMerge.MAX_RUNS);
+      }
+      return count;
+    }
+  }
+
+  /** Writes the dictionary of these runs and the saved names, and returns its size. */
+  private long merge(
+      List<? extends KeyMerge.Run> runs,
+      Numbers numbers,
+      Argument argument,
+      Packer packer,
+      Task task)
+      throws IOException {
+    var saved = new SavedNames.Reader(store, command.location, argument.saved, argument.range);
+    List<KeyMerge.Run> all = new ArrayList<>(runs);
+    all.add(saved);
+    KeyMerge merge = new KeyMerge(all, argument.range);
+    var section = new Packer.Section(task.output(), KEYS, oneMachine);
+    var keys = new NameBlock.Writer(packer, section, command.numbered, blockBytes);
     StepFunction.Part shifts = new StepFunction.Part(task.output(), SHIFTS);
+    int ofSaved = runs.size();
     long count = 0;
     for (int visited = 1; merge.next(); visited++) {
       if (!merge.isRepeat()) {
@@ -194,8 +237,8 @@ final class MergeBuckets implements Work {
       }
       if (command.numbered) {
         // The rows have their numbers already.
-      } else if (merge.run() < lists.count()) {
-        lists.add(merge.run(), count - 1);
+      } else if (merge.run() < ofSaved) {
+        numbers.add(merge.run(), count - 1);
       } else {
         long before = saved.nextNumber();
         shifts.add(before, count - 1 - before);
@@ -207,7 +250,6 @@ final class MergeBuckets implements Work {
     keys.flush();
     keys.index.addTo(task.output(), INDEX);
     shifts.flush();
-    lists.flush();
     return count;
   }
 

@@ -63,10 +63,6 @@ final class NumberLists {
     return slot & -RUNS_PER_PACK;
   }
 
-  int count() {
-    return slots.length;
-  }
-
   /** A run's numbers must ascend. */
   void add(int run, long number) {
     if (lengths[run] + Long.BYTES > pending[run].length) {

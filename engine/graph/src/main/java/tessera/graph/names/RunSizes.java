@@ -66,7 +66,7 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
 
   /** How many chunks a machine can fill at once, which is fewer if it is smaller than the first. */
   int chunksOn(Placement.Machine machine) {
-    return (int) Math.clamp(machine.heapBytes() / HEAP_SHARES / chunkBytes, 1, machine.threads());
+    return (int) Math.clamp(memoryOf(machine) / chunkBytes, 1, machine.threads());
   }
 
   /** How many buckets suit runs of so many keys. */
@@ -107,7 +107,12 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
     return Math.clamp(4096 / threads, 8, 64);
   }
 
+  /** What all of a machine's chunks may take. */
+  static long memoryOf(Placement.Machine machine) {
+    return machine.heapBytes() / HEAP_SHARES;
+  }
+
   private static long roomOf(Placement.Machine machine) {
-    return machine.heapBytes() / HEAP_SHARES / machine.threads();
+    return memoryOf(machine) / machine.threads();
   }
 }

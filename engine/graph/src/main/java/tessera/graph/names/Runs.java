@@ -72,8 +72,12 @@ final class Runs {
     return 2 * run + 1;
   }
 
-  /** Some blocks of one run, as an input of a merge. */
-  static KeyMerge.Run open(List<Block> blocks, Packer packer) {
+  /** Some blocks of each of some runs, as the inputs of a merge. */
+  static List<KeyMerge.Run> open(List<List<Block>> runs, Packer packer) {
+    return runs.stream().map(blocks -> openOne(blocks, packer)).toList();
+  }
+
+  private static KeyMerge.Run openOne(List<Block> blocks, Packer packer) {
     Iterator<Block> unread = blocks.iterator();
     int longest = (int) blocks.stream().mapToLong(Block::tag).max().orElse(0);
     byte[] entries = new byte[longest + ByteString.PADDING];

@@ -142,6 +142,28 @@ class NumberingTest {
     }
   }
 
+  /** A chunk has some thirty names, so the buckets of the sources have over a thousand runs. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void veryManyRunsAreMergedInTwoLevels(boolean withSavedNames) throws IOException {
+    addCrawl(600);
+    if (withSavedNames) {
+      saveAndChange();
+    }
+    List<Edge> many = new ArrayList<>();
+    String padding = "/".repeat(2000);
+    for (int edge = 0; edge < 25_000; edge++) {
+      many.add(new Edge(url(1000 + random.nextInt(300)), url(random.nextInt(900)) + padding));
+    }
+    edges.addAll(many);
+    write(withSavedNames ? "more" : "edges", withSavedNames ? many : edges, 30);
+    paths = withSavedNames ? Stream.concat(paths.stream(), Stream.of("more")).toList() : paths;
+    heapBytes = 1 << 19;
+    addWorkers(2);
+
+    epoch(Optional.empty());
+  }
+
   @Test
   void keysAtTheBoundsOfCellsAreNumberedOnce() throws IOException {
     List<String> names = Names.awkward(3000, random);
