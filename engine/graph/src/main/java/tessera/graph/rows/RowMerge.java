@@ -24,7 +24,7 @@ final class RowMerge implements RowCursor {
           .thenComparing(StoredBlock::last, Long::compareUnsigned);
 
   /** Each window visits every open piece, which must be worth it. */
-  private static final int MIN_SIZE_PER_OPEN_PIECE = 128;
+  private static final int MIN_SIZE_PER_OPEN_PIECE = 64;
 
   /** What is counted as one unit of size, of a block that stays encoded. */
   private static final int BYTES_PER_UNIT = 32;
@@ -109,7 +109,14 @@ final class RowMerge implements RowCursor {
   /** What a merge holds of a block that it has begun, in the unit of {@link RowBatch#size}. */
   static int heldSize(StoredBlock block, RowLimits limits) {
     int encoded = block.bytes().length() + OUTLINE_BYTES_PER_ROW * block.rows();
-    return Math.min(block.size(), limits.pieceSize() + encoded / BYTES_PER_UNIT);
+    return isOnePiece(block, limits)
+        ? block.size()
+        : Math.min(block.size(), limits.pieceSize() + encoded / BYTES_PER_UNIT);
+  }
+
+  /** The outline of short rows takes about as much as the rows, so little would stay encoded. */
+  private static boolean isOnePiece(StoredBlock block, RowLimits limits) {
+    return RowSorter.areShort(block.rows(), block.edges()) && block.size() <= limits.blockSize();
   }
 
   /** The most that a merge holds at once of these blocks, which are in {@link #ORDER}. */
@@ -171,6 +178,14 @@ final class RowMerge implements RowCursor {
 
   /** Returns the size of its first piece. */
   private int begin(StoredBlock stored) {
+    long[] byPosition = ids.isEmpty() ? null : ids.get(stored);
+    if (isOnePiece(stored, limits)) {
+      Piece piece = sparePiece();
+      RowBatch rows = piece.rows;
+      stored.read(buffers.codec, rows);
+      rows.rows = rows.firstRowAbove(wanted.last(), 0);
+      return open(piece, rows.firstRowFrom(wanted.first()), byPosition);
+    }
     Begun block = buffers.spareReaders.isEmpty() ? new Begun() : buffers.spareReaders.pop();
     BlockReader reader = block.reader;
     reader.open(stored.bytes(), buffers.codec);
@@ -186,25 +201,16 @@ final class RowMerge implements RowCursor {
       reader.read(first, buffers.codec, buffers.window);
       buffers.window.clear();
     }
-    block.ids = ids.isEmpty() ? null : ids.get(stored);
+    block.ids = byPosition;
     return decode(block);
   }
 
   /** Opens a block's next piece, and returns its size. */
   private int decode(Begun block) {
     BlockReader reader = block.reader;
-    Piece piece =
-        buffers.sparePieces.isEmpty() ? new Piece(batch.weighted) : buffers.sparePieces.pop();
-    RowBatch rows = piece.rows;
-    reader.read(reader.endWithin(limits.pieceSize(), block.end), buffers.codec, rows);
+    Piece piece = sparePiece();
+    reader.read(reader.endWithin(limits.pieceSize(), block.end), buffers.codec, piece.rows);
     long[] byPosition = block.ids;
-    if (byPosition != null) {
-      replace(rows.sources, rows.rows, byPosition);
-      replace(rows.targets, rows.edges(), byPosition);
-    }
-    piece.taken = 0;
-    piece.next = rows.sources[0];
-    open.add(piece);
     if (reader.row() < block.end) {
       long next = reader.outline.sources[reader.row()];
       block.next = byPosition == null ? next : byPosition[(int) next];
@@ -213,6 +219,27 @@ final class RowMerge implements RowCursor {
       block.ids = null;
       buffers.spareReaders.push(block);
     }
+    return open(piece, 0, byPosition);
+  }
+
+  private Piece sparePiece() {
+    return buffers.sparePieces.isEmpty() ? new Piece(batch.weighted) : buffers.sparePieces.pop();
+  }
+
+  /** Takes decoded rows from one on, and returns their size. */
+  private int open(Piece piece, int firstRow, long @Nullable [] byPosition) {
+    RowBatch rows = piece.rows;
+    if (firstRow == rows.rows) {
+      recycle(piece);
+      return 0;
+    }
+    if (byPosition != null) {
+      replace(rows.sources, rows.rows, byPosition);
+      replace(rows.targets, rows.edges(), byPosition);
+    }
+    piece.taken = firstRow;
+    piece.next = rows.sources[firstRow];
+    open.add(piece);
     return rows.size();
   }
 
@@ -251,7 +278,7 @@ final class RowMerge implements RowCursor {
 
   /** Otherwise each piece would in time grow to the longest row. */
   private void recycle(Piece piece) {
-    if (piece.rows.targets.length <= 4 * limits.pieceSize()) {
+    if (piece.rows.targets.length <= 2 * limits.blockSize()) {
       buffers.sparePieces.push(piece);
     }
   }

@@ -73,7 +73,10 @@ public record StoredBlock(
     long first = Bits.maxUnsigned(whole.first(), sources.first());
     long last = Bits.minUnsigned(whole.last(), sources.last());
     long span = whole.last() - whole.first();
-    if (Long.compareUnsigned(last - first, span - (span >>> 3)) >= 0) {
+    StoredBlock block = of(List.of(whole)).getFirst();
+    // Sources and degrees are decoded, and short rows have little else.
+    long leastSaved = span >>> (RowSorter.areShort(block.rows, block.edges) ? 1 : 3);
+    if (Long.compareUnsigned(last - first, span - leastSaved) >= 0) {
       return Optional.of(whole);
     }
     RowBlocks codec = new RowBlocks();
@@ -93,7 +96,7 @@ public record StoredBlock(
             SECTION,
             piece.extent().first(),
             piece.extent().last(),
-            tag(piece.rows, piece.edges(), (int) (whole.tag() >>> Integer.SIZE)),
+            tag(piece.rows, piece.edges(), block.precedence),
             whole.bytes().file().wrap(Arrays.copyOf(codec.encoded(), length))));
   }
 

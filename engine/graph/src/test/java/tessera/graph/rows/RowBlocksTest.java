@@ -69,6 +69,7 @@ class RowBlocksTest {
         int from = random.nextInt(rows.rows);
         int to = from + 1 + random.nextInt(Math.min(rows.rows - from, (rows.rows + 1) / 2));
         StoredBlock stored = StoredBlock.write(rows, 0, coding, file);
+        // The tag says only that the rows are long, and of precedence 3.
         Block whole = new Block(0, 0, stored.first(), stored.last(), 3L << 32, stored.bytes());
         Extent wanted = new Extent(rows.sources[from], rows.sources[to - 1]);
         StoredBlock trimmed =
