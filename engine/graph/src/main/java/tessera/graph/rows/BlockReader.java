@@ -129,10 +129,10 @@ final class BlockReader {
 
   /** How many numbers the column of targets has for the next rows. */
   private int numbersUpTo(int end) {
-    long count = outline.starts[end] - outline.starts[row];
+    int count = outline.starts[end] - outline.starts[row];
     for (int each = row; repeating && each < end; each++) {
-      count -= repeats[each];
+      count -= (int) repeats[each];
     }
-    return (int) count;
+    return count;
   }
 }
