@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.shuffle.EpochContext;
@@ -56,7 +57,7 @@ public final class CheckpointParticipant {
   private final List<MissingCopy> missing = new ArrayList<>();
   private int reporters;
 
-  /** The write that no step has yielded to yet. Belongs to the steps' task. */
+  /** The packing, or on one thread the write, that no step has yielded to yet. Belongs to the steps' task. */
   private CompletableFuture<Boolean> unawaited = NOTHING;
 
   private volatile String problem = "";
@@ -96,12 +97,9 @@ public final class CheckpointParticipant {
   public void save(EpochMessage.Save save, List<Snapshot> snapshots, boolean replaceable) {
     long checkpoint = save.checkpoint();
     uploads.replaceable = replaceable;
-    // A serving job saves a little at a time, and more tasks would only delay it.
-    if (replaceable && context.member().threads() > 1) {
-      snapshots.forEach(snapshot -> packing.add(_ -> snapshot.content().prepare()));
-    }
     CompletableFuture<Boolean> written = new CompletableFuture<>();
-    unawaited = written;
+    // A serving job saves a little at a time, and more tasks would only delay it.
+    unawaited = replaceable && context.member().threads() > 1 ? pack(snapshots) : written;
     scope.start(
         "save",
         () -> {
@@ -122,6 +120,22 @@ public final class CheckpointParticipant {
           scope.post(
               () -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded), gone)));
         });
+  }
+
+  /** Packs on all threads. What is left after that mostly waits for links and disks. */
+  private CompletableFuture<Boolean> pack(List<Snapshot> snapshots) {
+    CompletableFuture<Boolean> packed = new CompletableFuture<>();
+    AtomicInteger left = new AtomicInteger(snapshots.size());
+    for (Snapshot snapshot : snapshots) {
+      packing.add(
+          _ -> {
+            snapshot.content().prepare();
+            if (left.decrementAndGet() == 0) {
+              packed.complete(true);
+            }
+          });
+    }
+    return snapshots.isEmpty() ? NOTHING : packed;
   }
 
   /**

@@ -3,6 +3,7 @@ package tessera.core.table.dense;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.partition.Segment;
 import tessera.protocol.WireException;
@@ -17,6 +18,7 @@ import tessera.protocol.WireException;
  */
 final class DenseChain {
   private static final int MAX_SEGMENTS = 128;
+  private static final long[] BITS = LongStream.range(0, Long.SIZE).map(bit -> 1L << bit).toArray();
 
   private final long identity;
   private final long[] unsaved;
@@ -158,7 +160,7 @@ final class DenseChain {
       if (!withValues) {
         return changes[word];
       }
-      return whole ? gatherPresent(values, word, block) : gather(values, word, block);
+      return gather(values, word, whole ? present(values, word) : pinnedElements[word], block);
     }
   }
 
@@ -170,26 +172,24 @@ final class DenseChain {
     return at;
   }
 
-  private long gatherPresent(long[] values, int word, long[] block) {
+  /** Which of a word's elements are not the identity. In this form the compiler vectorises it. */
+  private long present(long[] values, int word) {
     int from = word * Long.SIZE;
     int length = Math.min(Long.SIZE, values.length - from);
     long elements = 0;
-    for (int i = 0, count = 0; i < length; i++) {
+    for (int i = 0; i < length; i++) {
       long difference = values[from + i] ^ identity;
-      long present = (difference | -difference) >>> 63;
-      block[count] = values[from + i];
-      count += (int) present;
-      elements |= present << i;
+      elements |= ((difference | -difference) >> 63) & BITS[i];
     }
     return elements;
   }
 
-  private long gather(long[] values, int word, long[] block) {
+  private static long gather(long[] values, int word, long elements, long[] block) {
     int count = 0;
-    for (long rest = pinnedElements[word]; rest != 0; rest &= rest - 1) {
+    for (long rest = elements; rest != 0; rest &= rest - 1) {
       block[count++] = values[word * Long.SIZE + Long.numberOfTrailingZeros(rest)];
     }
-    return pinnedElements[word];
+    return elements;
   }
 
   private static void writeWord(int skipped, long elements, BitOutput out) {
