@@ -57,7 +57,10 @@ public final class CheckpointParticipant {
   private final List<MissingCopy> missing = new ArrayList<>();
   private int reporters;
 
-  /** The packing, or on one thread the write, that no step has yielded to yet. Belongs to the steps' task. */
+  /**
+   * The packing, or on one thread the write, that no step has yielded to yet. Belongs to the steps'
+   * task.
+   */
   private CompletableFuture<Boolean> unawaited = NOTHING;
 
   private volatile String problem = "";

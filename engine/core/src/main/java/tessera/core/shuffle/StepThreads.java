@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tessera.api.Violation;
 import tessera.core.shuffle.GridChannels.OpenBatches;
 import tessera.core.step.Aborted;
 import tessera.core.step.TaskThread;
@@ -37,6 +38,7 @@ public final class StepThreads implements TaskThreads {
   private Runnable onEndOfSending = () -> {};
   private volatile @Nullable Loop firstLoop;
   private long step;
+  private boolean hasEndedSending;
 
   StepThreads(EpochContext context, RemoteReads remoteReads) {
     this.remoteReads = remoteReads;
@@ -55,6 +57,7 @@ public final class StepThreads implements TaskThreads {
       Runnable endSending) {
     onEndOfSending = endSending;
     step = nextStep;
+    hasEndedSending = false;
     firstLoop = null;
     batches = byThread;
     local = receiver;
@@ -82,6 +85,7 @@ public final class StepThreads implements TaskThreads {
 
   @Override
   public void endSending() {
+    hasEndedSending = true;
     // A step that has sent nothing may yet end without counts.
     if (bytesSent() > 0) {
       onEndOfSending.run();
@@ -238,6 +242,10 @@ public final class StepThreads implements TaskThreads {
       checkAborted();
       if (maxBytes > MAX_MESSAGE_BYTES) {
         throw new IllegalArgumentException("a message cannot hold " + maxBytes + " bytes");
+      }
+      if (hasEndedSending) {
+        // It would be left out of the counts, and travel with the next step.
+        throw new Violation("step " + step + " sent a message after its last");
       }
       toSelf = worker == self;
       return toSelf
