@@ -94,7 +94,9 @@ public record RowSummary(
     }
 
     List<CostHistogram.Points> points = new ArrayList<>();
-    double width = idsSpanned(samples) * workers / partitions;
+    // Rows that begin nowhere are scattered, so each worker's cover all partitions.
+    boolean scattered = samples.stream().allMatch(each -> each.firstSource().isEmpty());
+    double width = idsSpanned(samples) * (scattered ? 1 : workers) / partitions;
     for (RowSample sample : samples) {
       long edges = 1L << sample.edgeShift();
       points.add(new CostHistogram.Points(sample.sources(), edges));
