@@ -1,6 +1,6 @@
 # The merge of names on large clusters
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing. Runs have since come to be [forwarded during the scan](forwarding.md), which this entry decided against.
 
 ## The problem
 

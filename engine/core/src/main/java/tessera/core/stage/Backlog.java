@@ -45,8 +45,11 @@ final class Backlog {
   /** Each steal costs a request to every victim. With 16 files each, a worker has about 30. */
   private static final int MAX_VICTIMS = 32;
 
-  /** A slow worker leaves most of its tasks, and they must not all wait for a few thieves. */
-  private static final int[] NEIGHBOURS = {-13, -8, -5, -3, -2, -1, 1, 2, 3, 5, 8, 13};
+  /**
+   * A slow worker leaves most of its tasks, and they must not all wait for a few thieves. The far
+   * ones help where adjacent workers are slow together.
+   */
+  private static final int[] NEIGHBOURS = {-55, -34, -21, -13, -8, -5, -3, -2, -1, 1, 2, 3, 5, 8, 13, 21, 34, 55};
 
   /** An idle worker keeps asking these whether they need help. */
   private static final int[] WATCHED = {-2, -1, 1, 2};

@@ -99,7 +99,7 @@ final class Spares {
   private List<Stage> latestFirst() {
     return stages.values().stream()
         .filter(stage -> !uncopiable.contains(stage.identity()))
-        .sorted(Comparator.comparingInt(Spares::depthOf).reversed().thenComparing(Stage::identity))
+        .sorted(Comparator.comparingInt(Spares::depthOf).reversed().thenComparingLong(Stage::identity))
         .toList();
   }
 

@@ -1,0 +1,3 @@
+# Spare results for a load that keeps being interrupted
+
+Date: 2027-01-10. Status: standing.
