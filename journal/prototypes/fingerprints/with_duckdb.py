@@ -42,7 +42,7 @@ slots = (np.cumsum(has_links) - 1).astype(np.int32)
 degrees = degrees[has_links]
 
 
-def matrices(sources: np.ndarray, targets: np.ndarray) -> list[scipy.sparse.csr_matrix]:
+def matrices(sources: np.ndarray, targets: np.ndarray) -> tuple[scipy.sparse.coo_array, scipy.sparse.coo_array]:
     """Links to pages with links, for 29 rounds, and all links, for the last."""
     sources, inner, ones = slots[sources], has_links[targets], np.ones(len(targets))
     among = slots[targets[inner]], sources[inner]
