@@ -18,7 +18,6 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -184,9 +183,8 @@ class LoadFaultsTest {
     cluster.addWorker();
   }
 
-  /** It should read nothing. But rows get a spare only once they are built into partitions. */
+  /** Only what was read since the third has no copy yet, and three workers shared that. */
   @Test
-  @Tag("known-bug")
   void fourthDeathBeforePartitionsAreBuiltFindsCopies() {
     List<Integer> parsedAtDeaths = new ArrayList<>();
 
@@ -195,7 +193,8 @@ class LoadFaultsTest {
 
     assertThat(linksOf(ending)).isEqualTo(LINES);
     assertThat(parsedAtDeaths).hasSize(4);
-    assertThat(parsed - parsedAtDeaths.getLast()).as("lines read again").isPositive();
+    int afterThird = parsedAtDeaths.get(3) - parsedAtDeaths.get(2);
+    assertThat(parsed - parsedAtDeaths.getLast()).as("lines read again").isLessThan(afterThird / 2);
   }
 
   /** Kills between two steps of the load, so that no reading is cut short. */

@@ -204,6 +204,10 @@ final class Backlog {
     return own.isPresent() || isSlow() ? own : steal(thread);
   }
 
+  boolean copiesFirst() {
+    return share.spares.urgent();
+  }
+
   /** The next result to copy, if that may still be begun so long after the start of the step. */
   synchronized Optional<Spares.Wanted> claimSpare(long elapsedNanos) {
     return elapsedNanos < share.spares.nanos() && sparesClaimed < share.spares.results().size()

@@ -19,7 +19,7 @@ import tessera.protocol.Wire;
  * Magnet's shuffle (Shen et al., VLDB 2020), except that receivers pull: a slow one then holds
  * nobody up, and a newcomer can catch up. See journal/decisions/forwarding.md.
  *
- * <p>Each task that ends here starts a <em>sweep</em>, unless one is running. It asks every worker
+ * <p>Each task that ends here starts a <em>sweep</em>, unless one is running or was very recent. It asks every worker
  * which results it has, and fetches this worker's cells of those that are new.
  */
 final class Collector {
@@ -32,6 +32,10 @@ final class Collector {
   /** The step ends only with its sweep, so that takes few results from each holder. */
   private static final int MAX_RESULTS_PER_HOLDER = 8;
 
+  // A sweep sends two requests to every worker. On a wide cluster, it waits until each should have so much.
+  private static final int FEW_WORKERS = 32;
+  private static final long MIN_ANSWER_BYTES = 256 << 10;
+
   /** The answer to {@link Request.Finished}. */
   record Listing(int[] tasks, long[] digests) {}
 
@@ -42,6 +46,7 @@ final class Collector {
   private final int worker;
   private final StepCosts costs;
   private final AtomicLong ownBytes;
+  private volatile long ownBytesAtSweep;
   private volatile boolean stopped;
 
   /**
@@ -66,8 +71,10 @@ final class Collector {
 
   /** A task has ended on one of the step's threads, and has written so many bytes. */
   void sweepAfter(long writtenBytes, TaskThread thread) throws IOException {
-    ownBytes.addAndGet(writtenBytes);
-    if (!stopped && inbox.beginFilling()) {
+    long own = ownBytes.addAndGet(writtenBytes);
+    boolean worthwhile = own - ownBytesAtSweep >= (placement.workers() - FEW_WORKERS) * MIN_ANSWER_BYTES;
+    if (worthwhile && !stopped && inbox.beginFilling()) {
+      ownBytesAtSweep = own;
       thread.inBackground(
           inbox::endFilling,
           () -> {

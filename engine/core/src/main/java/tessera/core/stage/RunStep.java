@@ -107,6 +107,9 @@ final class RunStep implements Step {
             long startNanos = thread.nowNanos();
             costs.begin(startNanos);
             clock = thread;
+            if (backlog.copiesFirst()) {
+              copySpares(startNanos, thread);
+            }
             runAll(backlog::claim, thread);
             int left = claiming.decrementAndGet();
             // A sweep after the last task would only hold the step up.

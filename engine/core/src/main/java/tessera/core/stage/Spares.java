@@ -15,13 +15,22 @@ import java.util.stream.Stream;
  * Plans second copies of results for a load that keeps being interrupted, in one epoch.
  *
  * <p>A task that reads a whole stage can run only when every result of that is there. If deaths
- * come sooner than a lost result can be made again, that moment never comes. But most workers are
- * idle during such a repair, so they copy results that only one worker has. They do so in an
- * epoch's first wave, and for no longer than a repair takes. A load that meets few deaths pays
- * nothing. See journal/decisions/spare-results.md.
+ * come sooner than a worker's results can be made again, that moment never comes. So workers copy
+ * results that only one of them has, as eagerly as the interruptions so far justify:
+ *
+ * <pre>
+ * two or fewer       not at all
+ * more               in an epoch's first wave, once they are idle, and for as long as one task takes
+ * and also a quarter of the workers' number    in every wave, before their tasks, and all
+ * </pre>
+ *
+ * By then the losses have cost about what copying everything does. See
+ * journal/decisions/spare-results.md.
  */
 final class Spares {
   private static final int FREE_INTERRUPTIONS = 2;
+
+  private static final int WORKERS_PER_INTERRUPTION = 4;
 
   /** A copy does not say how long its task took, and in the end there may be only copies. */
   private static final long MIN_NANOS = 1_000_000_000;
@@ -30,12 +39,13 @@ final class Spares {
   record Wanted(long stage, int task, int holder) {}
 
   /**
-   * What one worker is to copy once it has no task to run, the most valuable first.
+   * What one worker is to copy, the most valuable first.
    *
+   * @param urgent whether that comes before its tasks
    * @param nanos it begins no copy later than this after the start of the step
    */
-  record Order(List<Wanted> results, long nanos) {
-    static final Order NONE = new Order(List.of(), 0);
+  record Order(List<Wanted> results, boolean urgent, long nanos) {
+    static final Order NONE = new Order(List.of(), false, 0);
   }
 
   private final Holdings holdings;
@@ -45,6 +55,7 @@ final class Spares {
   /** A stage may come again in a form that does not say so. */
   private final Set<Long> uncopiable = new HashSet<>();
 
+  private final boolean urgent;
   private boolean due;
 
   /**
@@ -54,9 +65,9 @@ final class Spares {
   Spares(Holdings holdings, List<Integer> interruptions) {
     this.holdings = holdings;
     workers = interruptions.size();
-    due =
-        workers > 1
-            && interruptions.stream().sorted().toList().get(workers / 2) > FREE_INTERRUPTIONS;
+    int median = interruptions.stream().sorted().toList().get(workers / 2);
+    due = workers > 1 && median > FREE_INTERRUPTIONS;
+    urgent = median >= workers / WORKERS_PER_INTERRUPTION;
   }
 
   /** Says that the load may need a stage's results. */
@@ -73,7 +84,7 @@ final class Spares {
     if (!due) {
       return Stream.generate(() -> Order.NONE).limit(workers).toList();
     }
-    due = false;
+    due = urgent;
     int[] idle = IntStream.range(0, workers).filter(worker -> !busy.contains(worker)).toArray();
     int[] takers = 2 * idle.length > workers ? idle : IntStream.range(0, workers).toArray();
     List<ArrayList<Wanted>> wanted =
@@ -92,7 +103,7 @@ final class Spares {
     }
     long nanos =
         stages.values().stream().mapToLong(holdings::meanNanosOf).reduce(MIN_NANOS, Math::max);
-    return wanted.stream().map(each -> new Order(each, nanos)).toList();
+    return wanted.stream().map(each -> new Order(each, urgent, urgent ? Long.MAX_VALUE : nanos)).toList();
   }
 
   /** A later result makes those that it was made from unnecessary. */

@@ -242,7 +242,7 @@ final class NameScan implements Numbering.Source {
   }
 
   private Buckets pilot() throws IOException {
-    int wanted = sizes.cells(uncut().bytes());
+    int wanted = sizes.cells(uncut().bytes(), stages.placement().workers());
     if (wanted == 1) {
       return Buckets.ONE;
     }

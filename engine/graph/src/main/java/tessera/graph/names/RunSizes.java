@@ -49,6 +49,9 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
   /** More cells would make the pieces small, and fewer would make the merge's last tasks long. */
   private static final int USUAL_CELLS = 4096;
 
+  /** With less input for each pair of workers, forwarding would mostly add messages. */
+  private static final int PAIRS_PER_CHUNK = 128;
+
   private static final int INPUT_BYTES_PER_CELL = 1 << 30;
 
   static RunSizes decide(Stages stages) throws IOException {
@@ -81,8 +84,8 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
    * Into how many cells to forward the runs of so much input. One means not at all: without a
    * network there is nothing to overlap, and a short scan would not repay its pilot.
    */
-  int cells(long inputBytes) {
-    if (oneMachine || inputBytes / threads < chunkBytes) {
+  int cells(long inputBytes, int workers) {
+    if (oneMachine || inputBytes / threads < chunkBytes || inputBytes / workers / workers < chunkBytes / PAIRS_PER_CHUNK) {
       return 1;
     }
     int usual =
