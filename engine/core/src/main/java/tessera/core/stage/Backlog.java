@@ -49,7 +49,9 @@ final class Backlog {
    * A slow worker leaves most of its tasks, and they must not all wait for a few thieves. The far
    * ones help where adjacent workers are slow together.
    */
-  private static final int[] NEIGHBOURS = {-55, -34, -21, -13, -8, -5, -3, -2, -1, 1, 2, 3, 5, 8, 13, 21, 34, 55};
+  private static final int[] NEIGHBOURS = {
+    -55, -34, -21, -13, -8, -5, -3, -2, -1, 1, 2, 3, 5, 8, 13, 21, 34, 55
+  };
 
   /** An idle worker keeps asking these whether they need help. */
   private static final int[] WATCHED = {-2, -1, 1, 2};

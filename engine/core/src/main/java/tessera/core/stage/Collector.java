@@ -19,8 +19,8 @@ import tessera.protocol.Wire;
  * Magnet's shuffle (Shen et al., VLDB 2020), except that receivers pull: a slow one then holds
  * nobody up, and a newcomer can catch up. See journal/decisions/forwarding.md.
  *
- * <p>Each task that ends here starts a <em>sweep</em>, unless one is running or was very recent. It asks every worker
- * which results it has, and fetches this worker's cells of those that are new.
+ * <p>Each task that ends here starts a <em>sweep</em>, unless one is running or was very recent. It
+ * asks every worker which results it has, and fetches this worker's cells of those that are new.
  */
 final class Collector {
   /** A slow worker will have its cells stolen, and a crowded range must not fill a disk. */
@@ -32,7 +32,8 @@ final class Collector {
   /** The step ends only with its sweep, so that takes few results from each holder. */
   private static final int MAX_RESULTS_PER_HOLDER = 8;
 
-  // A sweep sends two requests to every worker. On a wide cluster, it waits until each should have so much.
+  // A sweep sends two requests to every worker. On a wide cluster, it waits until each should have
+  // so much.
   private static final int FEW_WORKERS = 32;
   private static final long MIN_ANSWER_BYTES = 256 << 10;
 
@@ -72,7 +73,8 @@ final class Collector {
   /** A task has ended on one of the step's threads, and has written so many bytes. */
   void sweepAfter(long writtenBytes, TaskThread thread) throws IOException {
     long own = ownBytes.addAndGet(writtenBytes);
-    boolean worthwhile = own - ownBytesAtSweep >= (placement.workers() - FEW_WORKERS) * MIN_ANSWER_BYTES;
+    boolean worthwhile =
+        own - ownBytesAtSweep >= (placement.workers() - FEW_WORKERS) * MIN_ANSWER_BYTES;
     if (worthwhile && !stopped && inbox.beginFilling()) {
       ownBytesAtSweep = own;
       thread.inBackground(

@@ -21,9 +21,10 @@ sealed interface Command {
 
   /**
    * Run the tasks of your {@link Backlog.Share}, help others, and report the new results, with
-   * those of their summaries that are shorter than this.
+   * those of their summaries that are shorter than {@code summaryBytes}. Remember the {@link
+   * Spares#losses}.
    */
-  record Run(List<Part> parts, int summaryBytes) implements Command {}
+  record Run(List<Part> parts, int summaryBytes, int losses) implements Command {}
 
   /** Report the summaries of the tasks that you alone are told. */
   record Summarise(long stage) implements Command {}
@@ -71,14 +72,14 @@ sealed interface Command {
   /** A task that a worker has been running since an earlier epoch. */
   record Begun(long stage, int task, int worker) {}
 
-  /** What some workers report on any command. For {@code interruptions}, see {@link Spares}. */
+  /** What some workers report on any command. */
   record Report(
       List<Holding> holdings,
       List<Decision> decisions,
       List<Summary> summaries,
       List<Begun> begun,
       List<Claim> claims,
-      List<Integer> interruptions) {
+      List<Spares.Memory> memories) {
     static final Report EMPTY = of(List.of());
 
     static Report of(List<Holding> holdings) {
@@ -103,7 +104,7 @@ sealed interface Command {
           both(summaries, other.summaries),
           both(begun, other.begun),
           both(claims, other.claims),
-          both(interruptions, other.interruptions));
+          both(memories, other.memories));
     }
 
     private static <T> List<T> both(List<T> one, List<T> other) {

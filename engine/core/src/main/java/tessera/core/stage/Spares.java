@@ -12,28 +12,27 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Plans second copies of results for a load that keeps being interrupted, in one epoch.
+ * Plans second copies of results for a load that keeps losing workers, in one epoch.
  *
  * <p>A task that reads a whole stage can run only when every result of that is there. If deaths
  * come sooner than a worker's results can be made again, that moment never comes. So workers copy
- * results that only one of them has, as eagerly as the interruptions so far justify:
- *
- * <pre>
- * two or fewer       not at all
- * more               in an epoch's first wave, once they are idle, and for as long as one task takes
- * and also a quarter of the workers' number    in every wave, before their tasks, and all
- * </pre>
- *
- * By then the losses have cost about what copying everything does. See
- * journal/decisions/spare-results.md.
+ * results that only one of them has, once a load has lost workers three times. At first they do so
+ * in an epoch's first wave, when they are idle, and for as long as one task takes. When the losses
+ * number a quarter of the workers, they copy everything, in every wave, before their tasks. By then
+ * the losses have cost about what copying everything does. See journal/decisions/spare-results.md.
  */
 final class Spares {
-  private static final int FREE_INTERRUPTIONS = 2;
+  private static final int FREE_LOSSES = 2;
 
-  private static final int WORKERS_PER_INTERRUPTION = 4;
+  private static final int WORKERS_PER_LOSS = 4;
 
   /** A copy does not say how long its task took, and in the end there may be only copies. */
   private static final long MIN_NANOS = 1_000_000_000;
+
+  /** What a worker remembers of its last step of tasks, until the rounds begin. */
+  record Memory(int workers, int losses) {
+    static final Memory NONE = new Memory(0, 0);
+  }
 
   /** A result to copy from its holder. */
   record Wanted(long stage, int task, int holder) {}
@@ -58,16 +57,23 @@ final class Spares {
   private final boolean urgent;
   private boolean due;
 
-  /**
-   * @param interruptions for each worker, how many epochs it has seen run tasks and not reach the
-   *     rounds
-   */
-  Spares(Holdings holdings, List<Integer> interruptions) {
+  /** How many epochs of this load have begun without some worker of the one before. */
+  final int losses;
+
+  Spares(Holdings holdings, List<Memory> memories) {
     this.holdings = holdings;
-    workers = interruptions.size();
-    int median = interruptions.stream().sorted().toList().get(workers / 2);
-    due = workers > 1 && median > FREE_INTERRUPTIONS;
-    urgent = median >= workers / WORKERS_PER_INTERRUPTION;
+    workers = memories.size();
+    List<Memory> survivors = memories.stream().filter(each -> each.workers > 0).toList();
+    // A worker that was away for a while remembers an older epoch.
+    Memory usual =
+        survivors.stream()
+            .sorted(Comparator.comparingInt(Memory::losses).thenComparingInt(Memory::workers))
+            .skip(survivors.size() / 2)
+            .findFirst()
+            .orElse(Memory.NONE);
+    losses = usual.losses + (survivors.size() < usual.workers ? 1 : 0);
+    due = workers > 1 && losses > FREE_LOSSES;
+    urgent = losses >= workers / WORKERS_PER_LOSS;
   }
 
   /** Says that the load may need a stage's results. */
@@ -103,14 +109,17 @@ final class Spares {
     }
     long nanos =
         stages.values().stream().mapToLong(holdings::meanNanosOf).reduce(MIN_NANOS, Math::max);
-    return wanted.stream().map(each -> new Order(each, urgent, urgent ? Long.MAX_VALUE : nanos)).toList();
+    return wanted.stream()
+        .map(each -> new Order(each, urgent, urgent ? Long.MAX_VALUE : nanos))
+        .toList();
   }
 
   /** A later result makes those that it was made from unnecessary. */
   private List<Stage> latestFirst() {
     return stages.values().stream()
         .filter(stage -> !uncopiable.contains(stage.identity()))
-        .sorted(Comparator.comparingInt(Spares::depthOf).reversed().thenComparingLong(Stage::identity))
+        .sorted(
+            Comparator.comparingInt(Spares::depthOf).reversed().thenComparingLong(Stage::identity))
         .toList();
   }
 

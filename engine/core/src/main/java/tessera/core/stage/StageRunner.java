@@ -39,9 +39,7 @@ public final class StageRunner {
   private final Set<String> lastingKinds = new HashSet<>();
   final Set<Long> lastingStages = new ConcurrentSkipListSet<>();
 
-  // Since the last rounds: whether this epoch has had a step of tasks, and how many before it had.
-  private boolean hasRunTasks;
-  private int interruptions;
+  private Spares.Memory memory = Spares.Memory.NONE;
 
   public StageRunner(LocalFiles files) {
     this.files = files;
@@ -66,8 +64,6 @@ public final class StageRunner {
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     return switch (Wire.decode(Command.class, common)) {
       case Command.Survey _ -> {
-        interruptions += hasRunTasks ? 1 : 0;
-        hasRunTasks = false;
         List<Command.Begun> begun = live.survey(worker);
         yield reporting(
             new Command.Report(
@@ -76,7 +72,7 @@ public final class StageRunner {
                 List.of(),
                 begun,
                 results.claims(worker),
-                List.of(interruptions)));
+                List.of(memory)));
       }
       case Command.Keep(List<Command.Decision> kept, Optional<String> prefix, byte[] then) -> {
         kept.forEach(each -> decisions.put(each.key(), each.value()));
@@ -85,8 +81,8 @@ public final class StageRunner {
         }
         yield step(placement, worker, then, own);
       }
-      case Command.Run(List<Command.Part> parts, int summaryBytes) -> {
-        hasRunTasks = true;
+      case Command.Run(List<Command.Part> parts, int summaryBytes, int losses) -> {
+        memory = new Spares.Memory(placement.workers(), losses);
         Placement.Machine machine = placement.machines().get(worker);
         List<Work> works =
             parts.stream()
@@ -162,8 +158,7 @@ public final class StageRunner {
    * take more of the heap than this.
    */
   public void makeWay(long heapBytes) {
-    hasRunTasks = false;
-    interruptions = 0;
+    memory = Spares.Memory.NONE;
     live.stopAll();
     results.makeWay(heapBytes);
   }

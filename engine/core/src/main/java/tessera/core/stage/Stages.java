@@ -68,7 +68,7 @@ public final class Stages {
     holdings.addAll(held.holdings());
     held.begun().forEach(holdings::addBegun);
     held.claims().forEach(holdings.cellOwners::add);
-    spares = new Spares(holdings, held.interruptions());
+    spares = new Spares(holdings, held.memories());
     resumed = !held.holdings().isEmpty();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =
@@ -308,7 +308,8 @@ public final class Stages {
               .filter(stage -> stage.identity() == parts.getFirst().stage())
               .map(stage -> MAX_SUMMARY_BYTES / stage.tasks())
               .orElse(0);
-      Command.Report made = run(new Command.Run(parts, summaryBytes), wave.get().shares());
+      Command.Report made =
+          run(new Command.Run(parts, summaryBytes, spares.losses), wave.get().shares());
       holdings.addAll(made.holdings());
       summaries = made.summaries();
       steps.progressed(made.holdings().size());

@@ -101,6 +101,18 @@ class StagesTest {
   }
 
   @Test
+  void loadThatOnlyGainsWorkersCopiesNothing() {
+    List<StageRunner> workers = new ArrayList<>(workers(1));
+    for (int joined = 0; joined < 6; joined++) {
+      workers.add(worker());
+      ThreadedWorkers steps = inTurn(List.copyOf(workers));
+      new Stages(steps).require(MAP, MAP.identifiedBy(joined));
+
+      assertThat(steps.answeredBytes).hasValue(0);
+    }
+  }
+
+  @Test
   void lostResultThatNothingMissingReadsIsNotComputedAgain() {
     List<StageRunner> workers = workers(4);
     Stage onLast = SUM.preferring(_ -> 3);

@@ -85,7 +85,9 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
    * network there is nothing to overlap, and a short scan would not repay its pilot.
    */
   int cells(long inputBytes, int workers) {
-    if (oneMachine || inputBytes / threads < chunkBytes || inputBytes / workers / workers < chunkBytes / PAIRS_PER_CHUNK) {
+    if (oneMachine
+        || inputBytes / threads < chunkBytes
+        || inputBytes / workers / workers < chunkBytes / PAIRS_PER_CHUNK) {
       return 1;
     }
     int usual =
