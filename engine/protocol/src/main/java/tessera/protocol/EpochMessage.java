@@ -189,8 +189,9 @@ public sealed interface EpochMessage {
    * @param reports each worker's {@link SavedFileReport}, encoded, so that no other worker need
    *     read it
    * @param missing of the earlier copies that {@link Save} named
+   * @param readsInPlace whether a worker still reads the files that the epoch has restored
    */
-  record FilesDurable(long checkpoint, List<byte[]> reports, List<MissingCopy> missing)
+  record FilesDurable(long checkpoint, List<byte[]> reports, List<MissingCopy> missing, boolean readsInPlace)
       implements EpochMessage {
     /** The rank of the worker whose report came last. */
     public int lastWriter(int members) {

@@ -34,6 +34,10 @@ record RareTraffic(Cluster cluster) implements Observer {
           when envelope.body().orElse(null) instanceof EpochMessage.Save save
               && !save.laggards().isEmpty() ->
           cluster.world().reach("a checkpoint was kept off members that lag");
+      case Message.Envelope envelope
+          when envelope.body().orElse(null) instanceof EpochMessage.FilesDurable durable
+              && durable.readsInPlace() ->
+          cluster.world().reach("a checkpoint was taken while runs were read in place");
       default -> {}
     }
   }

@@ -18,6 +18,7 @@ class SpillingTest {
     assertThat(seeds.reached())
         .containsKeys(
             "a sorted run was completed",
+            "a checkpoint was taken while runs were read in place",
             "event: recovery",
             "faults during a recovery",
             "outside updates acknowledged");

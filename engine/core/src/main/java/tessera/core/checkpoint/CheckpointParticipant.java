@@ -55,6 +55,7 @@ public final class CheckpointParticipant {
   private final TaskQueue packing;
   private final List<byte[]> reports = new ArrayList<>();
   private final List<MissingCopy> missing = new ArrayList<>();
+  private boolean readsInPlace;
   private int reporters;
 
   /**
@@ -96,8 +97,9 @@ public final class CheckpointParticipant {
    *
    * @param replaceable whether they could be computed again. If not they are never striped, since a
    *     third lost disk is ten times as likely to destroy stripes as copies
+   * @param inPlace whether this worker still reads the files of the checkpoint that it restored
    */
-  public void save(EpochMessage.Save save, List<Snapshot> snapshots, boolean replaceable) {
+  public void save(EpochMessage.Save save, List<Snapshot> snapshots, boolean replaceable, boolean inPlace) {
     long checkpoint = save.checkpoint();
     uploads.replaceable = replaceable;
     CompletableFuture<Boolean> written = new CompletableFuture<>();
@@ -121,7 +123,7 @@ public final class CheckpointParticipant {
                   .map(file -> new MissingCopy(context.self(), file, answer.isPresent()))
                   .toList();
           scope.post(
-              () -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded), gone)));
+              () -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded), gone, inPlace)));
         });
   }
 
@@ -186,13 +188,15 @@ public final class CheckpointParticipant {
   public void received(EpochMessage.FilesDurable durable) {
     reports.addAll(durable.reports());
     missing.addAll(durable.missing());
+    readsInPlace |= durable.readsInPlace();
     if (++reporters > context.children().length) {
       var subtree =
           new EpochMessage.FilesDurable(
-              durable.checkpoint(), List.copyOf(reports), List.copyOf(missing));
+              durable.checkpoint(), List.copyOf(reports), List.copyOf(missing), readsInPlace);
       context.streams().send(context.parent(), subtree);
       reports.clear();
       missing.clear();
+      readsInPlace = false;
       reporters = 0;
     }
   }

@@ -25,22 +25,24 @@ public final class RestorePlan {
    * One worker's chains, and the addresses of the live holders of their checkpoint files.
    *
    * @param checksKeys whether to make sure that the job's code places each key where it was saved
+   * @param opens whether partitions may read segments in place, and copy them beside the rounds
    */
   record Command(
       List<Manifest.Chain> chains,
       List<Manifest.SavedFile> files,
       Map<String, String> addresses,
-      boolean checksKeys) {}
+      boolean checksKeys, boolean opens) {}
 
   /**
    * How a restore went.
    *
    * @param lost checkpoint files of which too many copies or stripes are bad
    * @param unavailable files that could not be read, but have a holder that did not answer
+   * @param opened whether some segment is being read in place
    */
   public record Result(
-      List<BadCopy> bad, List<SavedFileName> lost, List<SavedFileName> unavailable) {
-    public static final Result WHOLE = new Result(List.of(), List.of(), List.of());
+      List<BadCopy> bad, List<SavedFileName> lost, List<SavedFileName> unavailable, boolean opened) {
+    public static final Result WHOLE = new Result(List.of(), List.of(), List.of(), /* opened= */ false);
 
     public boolean isWhole() {
       return lost.isEmpty() && unavailable.isEmpty();
@@ -48,7 +50,7 @@ public final class RestorePlan {
 
     public Result plus(Result other) {
       return new Result(
-          union(bad, other.bad), union(lost, other.lost), union(unavailable, other.unavailable));
+          union(bad, other.bad), union(lost, other.lost), union(unavailable, other.unavailable), opened || other.opened);
     }
 
     private static <T> List<T> union(List<T> some, List<T> others) {
@@ -66,11 +68,13 @@ public final class RestorePlan {
   private final Map<Integer, Deque<Manifest.Chain>> left = new TreeMap<>();
   private final Map<String, String> addresses;
   private final boolean checksKeys;
+  private final boolean opens;
   private Result result = Result.WHOLE;
 
   /** The addresses are those of all live workers, by name, whether or not they are in the epoch. */
   public RestorePlan(
-      Manifest manifest, Placement placement, Map<String, String> addresses, boolean checksKeys) {
+      Manifest manifest, Placement placement, Map<String, String> addresses, boolean checksKeys, boolean opens) {
+    this.opens = opens;
     this.addresses = addresses;
     this.checksKeys = checksKeys;
     manifest.files().forEach(file -> files.put(file.name(), file));
@@ -133,7 +137,7 @@ public final class RestorePlan {
         .flatMap(file -> file.holders().stream())
         .filter(addresses::containsKey)
         .forEach(holder -> live.put(holder, addresses.get(holder)));
-    return Wire.encode(Command.class, new Command(chains, needed, live, checksKeys));
+    return Wire.encode(Command.class, new Command(chains, needed, live, checksKeys, opens));
   }
 
   /** Any file that cannot be read because too few of its holders are alive. */

@@ -1,5 +1,7 @@
 package tessera.core.checkpoint;
 
+import tessera.core.table.partition.SavedBytes;
+import tessera.core.table.partition.TablePartition;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.ByteArrayInputStream;
@@ -32,6 +34,7 @@ import tessera.protocol.Wire;
 
 /**
  * One worker's part in a restore: it finds each segment of its chains, and applies them in order.
+ * Of a sorted run it reads only the index. One task then copies the blocks, beside the rounds.
  */
 public final class RestoreStep implements Step {
   /** The tables that are to be filled. */
@@ -44,11 +47,16 @@ public final class RestoreStep implements Step {
     /** Takes the next segment of a chain, whose checksum was good. */
     void restore(int table, int partition, InputStream segment) throws IOException;
 
+    /** The partition of a chain, if that may {@linkplain TablePartition#open open} segments. */
+    default Optional<TablePartition> opener(int table, int partition) {
+      return Optional.empty();
+    }
+
     /** Fails the job if a partition holds a key that belongs in another. */
     void checkKeys(int table, int partition);
 
-    /** Every segment of the step was applied. */
-    default void stepDone() {}
+    /** Every segment of the step was applied. Those that were only opened have yet to be copied. */
+    default void stepDone(List<Runnable> copying) {}
   }
 
   /** A read waits for a disk or a peer, and chains have many small segments, so reads overlap. */
@@ -67,7 +75,13 @@ public final class RestoreStep implements Step {
       Manifest.Chain chain,
       Manifest.Segment segment,
       SegmentSearch search,
-      CompletableFuture<Optional<InputStream>> found) {}
+      CompletableFuture<Optional<Found>> found) {}
+
+  /** Enough of a segment to go on with. */
+  @FunctionalInterface
+  private interface Found {
+    void apply() throws IOException;
+  }
 
   private final Scope scope;
   private final Target tables;
@@ -79,13 +93,15 @@ public final class RestoreStep implements Step {
   private final Queue<SavedFileName> lost = new ConcurrentLinkedQueue<>();
   private final Queue<SavedFileName> unavailable = new ConcurrentLinkedQueue<>();
 
+  private final Queue<Runnable> copying = new ConcurrentLinkedQueue<>();
+
   /** An empty command restores nothing. */
   public RestoreStep(EpochContext context, WorkerStore store, Target tables, byte[] command) {
     this.tables = tables;
     scope = context.scope();
     this.command =
         command.length == 0
-            ? new RestorePlan.Command(List.of(), List.of(), Map.of(), /* checksKeys= */ false)
+            ? new RestorePlan.Command(List.of(), List.of(), Map.of(), /* checksKeys= */ false, /* opens= */ false)
             : Wire.decode(RestorePlan.Command.class, command);
     chains =
         this.command.chains().stream()
@@ -109,10 +125,10 @@ public final class RestoreStep implements Step {
   @Override
   public byte[] finish(TaskThreads threads) {
     if (lost.isEmpty() && unavailable.isEmpty()) {
-      tables.stepDone();
+      tables.stepDone(List.copyOf(copying));
     }
     List<BadCopy> bad = reader.badCopies.stream().distinct().toList();
-    return Wire.encode(Result.class, new Result(bad, List.copyOf(lost), List.copyOf(unavailable)));
+    return Wire.encode(Result.class, new Result(bad, List.copyOf(lost), List.copyOf(unavailable), !copying.isEmpty()));
   }
 
   @Override
@@ -167,9 +183,9 @@ public final class RestoreStep implements Step {
         Read read = new Read(chain, segment, search, new CompletableFuture<>());
         byte[] known = readInRuns.remove(segment);
         if (known == null) {
-          scope.start("restore", () -> read.found.complete(search.find()));
+          scope.start("restore", () -> read.found.complete(find(read)));
         } else {
-          read.found.complete(Optional.of(new ByteArrayInputStream(known)));
+          read.found.complete(Optional.of(whole(chain, new ByteArrayInputStream(known))));
         }
         reads.add(read);
       }
@@ -184,6 +200,24 @@ public final class RestoreStep implements Step {
     }
   }
 
+  /** A read of shared storage takes too long for a single block. */
+  private Optional<Found> find(Read read) throws IOException {
+    Manifest.SavedFile file = fileOf(read.segment);
+    Optional<TablePartition> opener = tables.opener(read.chain.table(), read.chain.partition());
+    if (command.opens() && !file.isShared() && opener.isPresent()) {
+      SavedBytes saved = new OpenedSegment(scope, reader, file, read.segment);
+      Optional<byte[]> head = opener.get().headOf(saved);
+      if (head.isPresent()) {
+        return Optional.of(() -> copying.add(opener.get().open(head.get(), saved)));
+      }
+    }
+    return read.search.find().map(bytes -> whole(read.chain, bytes));
+  }
+
+  private Found whole(Manifest.Chain chain, InputStream bytes) {
+    return () -> tables.restore(chain.table(), chain.partition(), bytes);
+  }
+
   private static boolean hasRoom(Queue<Read> reads, Manifest.Segment next) {
     long bytes = next.bytes() + reads.stream().mapToLong(read -> read.segment.bytes()).sum();
     return reads.isEmpty() || (reads.size() < SEGMENTS_AHEAD && bytes <= BYTES_AHEAD);
@@ -191,12 +225,12 @@ public final class RestoreStep implements Step {
 
   /** Returns whether the segment was found. */
   private boolean apply(Read read) throws IOException {
-    Optional<InputStream> bytes = scope.await(read.found);
-    if (bytes.isEmpty()) {
+    Optional<Found> found = scope.await(read.found);
+    if (found.isEmpty()) {
       (read.search.hasSilentHolders() ? unavailable : lost).add(read.segment.file());
       return false;
     }
-    tables.restore(read.chain.table(), read.chain.partition(), bytes.get());
+    found.get().apply();
     read.search.release();
     return true;
   }

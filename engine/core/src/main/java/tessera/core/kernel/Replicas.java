@@ -120,7 +120,12 @@ final class Replicas {
   byte[] answer(ByteBuffer request) {
     int index = ShuffleMessages.readBelow(request, tables.all().size());
     var table = (EncodedTable<?, ?>) tables.all().get(index);
-    List<Page> pages = pagesByTable.computeIfAbsent(index, _ -> cutIntoPages(table));
+    List<Page> pages = pagesByTable.get(index);
+    if (pages == null) {
+      // Reading a table may wait, so it is done outside the map's locks.
+      List<Page> cut = cutIntoPages(table);
+      pages = pagesByTable.computeIfAbsent(index, _ -> cut);
+    }
     Page page = pages.get(ShuffleMessages.readBelow(request, pages.size()));
     ByteBuffer answer = littleEndian(new byte[Integer.BYTES + page.bytes]).putInt(pages.size());
     byte[] keys = page.keys.array();

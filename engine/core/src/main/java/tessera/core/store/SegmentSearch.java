@@ -1,5 +1,6 @@
 package tessera.core.store;
 
+import java.util.function.Predicate;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,6 +38,8 @@ public final class SegmentSearch {
 
   /** By holder, of those that have answered; empty if the answer is known to be bad. */
   private final Map<String, Optional<List<Payload>>> answers = new HashMap<>();
+
+  private boolean reportsBadCopies = true;
 
   public SegmentSearch(SavedFileReader reader, Manifest.SavedFile file, Manifest.Segment segment) {
     this.reader = reader;
@@ -92,6 +95,35 @@ public final class SegmentSearch {
     }
     search.release();
     return found;
+  }
+
+  /**
+   * Reads part of a segment, which the caller can check. That may fail because of what the caller
+   * has read before, so no copy is reported as bad.
+   */
+  public static Optional<byte[]> readPart(
+      SavedFileReader reader, Manifest.SavedFile file, long offset, int length, Predicate<byte[]> isIntact)
+      throws IOException {
+    var part = new Manifest.Segment(file.name(), offset, length, /* crc= */ 0);
+    SegmentSearch search = new SegmentSearch(reader, file, part);
+    search.reportsBadCopies = false;
+    for (boolean lastTry : List.of(false, true)) {
+      for (String source : search.sources()) {
+        Optional<byte[]> bytes =
+            search.read(source, lastTry).map(parts -> joined(parts, length)).filter(isIntact);
+        if (bytes.isPresent()) {
+          search.release();
+          return bytes;
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static byte[] joined(List<ByteBuffer> parts, int length) {
+    ByteBuffer all = ByteBuffer.allocate(length);
+    parts.forEach(part -> all.put(part.duplicate()));
+    return all.array();
   }
 
   /** After a search that failed: whether some holder did not answer, and so may yet have it. */
@@ -201,7 +233,9 @@ public final class SegmentSearch {
 
   private void reject(String holder) {
     answers.put(holder, Optional.empty());
-    reader.badCopies.add(new BadCopy(file.name(), holder));
+    if (reportsBadCopies) {
+      reader.badCopies.add(new BadCopy(file.name(), holder));
+    }
   }
 
   private static InputStream streamOf(List<ByteBuffer> bytes) {

@@ -48,7 +48,7 @@ public final class EncodedTable<K, V> extends OwnedTable<ObjectPartition<K, V>> 
                 table.index(),
                 partition,
                 _ -> true,
-                () -> new ObjectPartition<>(table, share, kept.memory())));
+                () -> new ObjectPartition<>(table, share, kept.memory(), kept.code())));
     declared = table;
     placedByEncoding =
         table.placement() instanceof KeyHash<K>(Codec<K> codec)

@@ -1,5 +1,6 @@
 package tessera.core.table;
 
+import java.util.Objects;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -25,6 +26,7 @@ public final class KeptTables {
   private final boolean undoable;
   private final Optional<LocalFiles> files;
   private final TableMemory memory;
+  private final long code;
   private final Map<Key, TablePartition> partitions = new LinkedHashMap<>();
   private final Set<Key> empty = new HashSet<>();
 
@@ -36,8 +38,10 @@ public final class KeptTables {
    * Holds nothing yet.
    *
    * @param undoable whether commits are logged, which pays if rounds change little of the tables
+   * @param code a hash of all that decides which partition has a key
    */
-  public KeptTables(boolean undoable, Optional<LocalFiles> files) {
+  public KeptTables(boolean undoable, Optional<LocalFiles> files, long code) {
+    this.code = code;
     this.undoable = undoable;
     this.files = files;
     memory = new TableMemory(files, /* serves= */ undoable);
@@ -45,7 +49,7 @@ public final class KeptTables {
 
   /** For a job that has no mailboxes, and whose tables never spill. */
   public KeptTables(boolean undoable) {
-    this(undoable, Optional.empty());
+    this(undoable, Optional.empty(), /* code= */ 0);
   }
 
   /** Where partitions keep what does not fit in memory. */
@@ -55,6 +59,20 @@ public final class KeptTables {
 
   TableMemory memory() {
     return memory;
+  }
+
+  long code() {
+    return code;
+  }
+
+  /** One that this worker owns. Any task of a restore may call it. */
+  public TablePartition partition(int table, int partition) {
+    return Objects.requireNonNull(partitions.get(new Key(table, partition)));
+  }
+
+  /** Whether some partition still reads the restored checkpoint's files. */
+  public boolean readsInPlace() {
+    return partitions.values().stream().anyMatch(TablePartition::readsInPlace);
   }
 
   /** An epoch begins from a checkpoint, or from none if its id is 0. Frees what is of no use. */

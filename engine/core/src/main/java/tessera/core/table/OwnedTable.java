@@ -88,7 +88,7 @@ public abstract sealed class OwnedTable<P extends TablePartition>
    * not find it. A partitioner is code, so only the keys can show that it has changed.
    */
   public final void checkKeys(int partition) {
-    if (table.keys() instanceof Partitioner) {
+    if (table.keys() instanceof Partitioner && !partition(partition).wasSavedBySameCode()) {
       forEachPlace(
           partition,
           place -> {

@@ -39,7 +39,7 @@ class RestorePlanTest {
           0);
 
   private final RestorePlan plan =
-      new RestorePlan(manifest, placement, Map.of(), /* checksKeys= */ false);
+      new RestorePlan(manifest, placement, Map.of(), /* checksKeys= */ false, /* opens= */ true);
 
   @Test
   void everySegmentGoesToItsOwnerOnceAndInOrderInMessagesThatStaySmall() {
@@ -50,14 +50,14 @@ class RestorePlanTest {
       assertThat(commands.values().stream().mapToLong(each -> each.length).sum())
           .isLessThan(Frames.MAX_VALUE_BYTES / 10);
       commands.forEach((worker, command) -> follow(worker, command, restored));
-    } while (plan.stepDone(new RestorePlan.Result(List.of(), List.of(), List.of())).isEmpty());
+    } while (plan.stepDone(RestorePlan.Result.WHOLE).isEmpty());
 
     assertThat(restored).containsOnly(CHAIN.size());
   }
 
   @Test
   void nothingIsAppliedOnTopOfASegmentThatWasNotFound() {
-    var failed = new RestorePlan.Result(List.of(), List.of(FILE), List.of());
+    var failed = new RestorePlan.Result(List.of(), List.of(FILE), List.of(), /* opened= */ false);
 
     assertThat(plan.nextCommands()).hasSize(WORKERS);
 

@@ -47,7 +47,7 @@ class ChainTest {
 
   private static NumberPartition hashed() {
     return new HashedPartition(
-        SUM, 1, Lifetime.JOB, 1 << 20, new TableMemory(Optional.empty(), false));
+        SUM, 1, Lifetime.JOB, 1 << 20, new TableMemory(Optional.empty(), false), /* code= */ 0);
   }
 
   private static NumberPartition dense(int pages, Lifetime lifetime) {

@@ -77,6 +77,10 @@ public final class CheckpointState {
   private Optional<Manifest> restoring = Optional.empty();
 
   private Runnable unpinRestoring = () -> {};
+
+  /** Whether storage has failed since the last restore, which may have been in a file that it opened. */
+  private boolean restoresEveryByte;
+
   private final Set<SavedFileName> doubted = new HashSet<>();
   private Optional<Begun> saving = Optional.empty();
   private boolean recording;
@@ -110,7 +114,8 @@ public final class CheckpointState {
     saving = Optional.empty();
     base = Manifest.EMPTY;
     dataset.endWrite();
-    endRestore();
+    restoring = Optional.empty();
+    unpinRestoring.run();
   }
 
   /** An epoch begins. Returns the checkpoint that gives it its round, its history and its files. */
@@ -133,11 +138,6 @@ public final class CheckpointState {
         && (dataset.isRecording() || !restoring.equals(dataset.recorded()));
   }
 
-  private void endRestore() {
-    restoring = Optional.empty();
-    unpinRestoring.run();
-  }
-
   /** How long the latest checkpoint took. */
   public long lastTookNanos() {
     return lastTookNanos;
@@ -148,12 +148,31 @@ public final class CheckpointState {
     return base;
   }
 
-  /** Rounds start, from what was restored: the automatic interval counts from now. */
-  public void resumed(Optional<Manifest> restored, long nowNanos) {
+  /** Whether workers may only open sorted runs, and read them in place until they have a copy. */
+  public boolean mayOpenRuns() {
+    return !restoresEveryByte;
+  }
+
+  /** Only a restore of every byte tells whether a file is lost, and which of its copies are bad. */
+  public void storageFailed() {
+    restoresEveryByte = true;
+  }
+
+  /**
+   * Rounds start, from what was restored: the automatic interval counts from now.
+   *
+   * @param opened whether workers read its files in place. It then stays pinned until they report
+   *     with a checkpoint that they no longer do
+   */
+  public void resumed(Optional<Manifest> restored, boolean opened, long nowNanos) {
     base = restored.map(Manifest::lastingPart).orElse(Manifest.EMPTY);
     begunNanos = nowNanos;
     factor = restored.isPresent() ? FACTOR_AFTER_RECOVERY : USUAL_FACTOR;
-    endRestore();
+    restoresEveryByte = false;
+    restoring = Optional.empty();
+    if (!opened) {
+      unpinRestoring.run();
+    }
   }
 
   /**
@@ -223,6 +242,9 @@ public final class CheckpointState {
         durable.reports().stream().map(each -> Wire.decode(SavedFileReport.class, each)).toList();
     base = base.next(cut.id, cut.round, cut.history, reports);
     pinBase();
+    if (!durable.readsInPlace()) {
+      unpinRestoring.run();
+    }
     dataset.endWrite();
     topUp = Optional.of(dataset.topUp(base));
   }

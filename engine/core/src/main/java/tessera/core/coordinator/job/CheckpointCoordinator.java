@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import tessera.core.checkpoint.RestorePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -193,19 +194,19 @@ final class CheckpointCoordinator implements Dataset.Owner {
    * The tables are as the recorded checkpoint has them, or empty. It is not saved again: the copies
    * that went with lost workers, and the bad ones that the restore met, are repaired meanwhile.
    */
-  void restored(List<SegmentSearch.BadCopy> bad) {
+  void restored(RestorePlan.Result result) {
     // The same checkpoint, with its files where repairs have put them since.
     Optional<Manifest> from = dataset.latest();
     hasRestored = true;
     savedNanos = now();
-    state.resumed(from, now());
+    state.resumed(from, result.opened(), now());
     currentCut =
         from.map(saved -> new ConsistentCut(saved.round(), restoredHistory()))
             .orElse(ConsistentCut.START);
     // The sooner a parsed input is saved, the sooner its files may go.
     unsaved = metadata.hasUnsavedInput() || (shared.isPresent() && isOfAnotherFork(from));
     wanted = unsaved;
-    dataset.repairNow(bad);
+    dataset.repairNow(result.bad());
     maybeBegin(false);
   }
 

@@ -232,7 +232,7 @@ final class Epoch {
         }
         if (result.isWhole()) {
           rebalancing.restored();
-          checkpoints.restored(result.bad());
+          checkpoints.restored(result);
         }
         return Optional.of(new Restored(result, barrier.takeSlowest()));
       }
@@ -300,7 +300,7 @@ final class Epoch {
         checkpoints.state.restoring().only(chains),
         plan.placement(),
         checkpoints.dataset.liveHolders(),
-        /* checksKeys= */ !checkpoints.hasRestored());
+        /* checksKeys= */ !checkpoints.hasRestored(), checkpoints.state.mayOpenRuns());
   }
 
   /** A step runs without a checkpoint too, and then leaves the tables empty. */

@@ -197,6 +197,9 @@ public final class JobRun implements Launcher.Listener {
    */
   public void reported(Member worker, long failedEpoch, Failure failure) {
     if (epoch != null && epoch.barrier.epoch == failedEpoch) {
+      if (failure.kind() == Failure.Kind.STORAGE) {
+        checkpoints.state.storageFailed();
+      }
       attempts.workerFailed(epoch, worker, failure).ifPresent(this::recoverOrFail);
     } else if (failure.isViolation() && !over) {
       fail(failure, List.of(worker.name()));

@@ -46,8 +46,8 @@ public final class HashedPartition extends LogPartition implements NumberPartiti
 
   /** The bytes are this partition's share of its worker's heap. */
   public HashedPartition(
-      Merger merger, int width, Lifetime lifetime, long heapBytes, TableMemory memory) {
-    super(lifetime, width, memory);
+      Merger merger, int width, Lifetime lifetime, long heapBytes, TableMemory memory, long code) {
+    super(lifetime, width, memory, code);
     this.merger = merger;
     this.width = width;
     spareBytes = heapBytes / BIN_HEAP_FRACTION;

@@ -1,5 +1,7 @@
 package tessera.core.table.log;
 
+import java.io.ByteArrayInputStream;
+import tessera.core.table.partition.SavedBytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -27,6 +29,9 @@ import tessera.protocol.WireException;
  * recent writes, and becomes a new run whenever it has its share of {@link TableMemory}. A round
  * with more writes than that sorts them on the disk, and commits them as one run. Either way a
  * commit merges each key's writes into its whole old value, so reads never merge.
+ *
+ * <p>Reading a run may wait for another worker. So commits and restores, beside which nothing else
+ * uses the partition, do not hold its monitor.
  */
 abstract sealed class LogPartition implements TablePartition
     permits HashedPartition, ObjectPartition {
@@ -44,6 +49,9 @@ abstract sealed class LogPartition implements TablePartition
 
   /** A few thousand more keys can make the maps of all partitions double. */
   private static final int MAX_UNCOUNTED_BYTES = 16 << 10;
+
+  /** A segment of fewer blocks is as quickly read as opened. */
+  private static final int LEAST_OPENED_BLOCKS = 16;
 
   /** What {@link Marks} does not know of a marked version of a partition that has spilled. */
   private record Mark(SpilledChain.Position position, long entries, @Nullable Run changedRun) {}
@@ -70,6 +78,9 @@ abstract sealed class LogPartition implements TablePartition
   /** How many longs a value has, in a table with long keys; otherwise 0. */
   private final int valueLongs;
 
+  /** See {@link SpilledChain.Summary}. */
+  private final long code;
+
   private LogChain chain = new LogChain(frozen);
   private Marks marks = new Marks(frozen, chain, changed);
 
@@ -91,13 +102,17 @@ abstract sealed class LogPartition implements TablePartition
   private boolean keeping;
   private boolean clearing;
 
+  /** It stays set if the end of an epoch cuts a commit short. */
+  private boolean committing;
+
   /** Its part of what {@link #memory} has counted. */
   private long countedBytes;
 
   /** How much more may be written before it counts again. */
   private long bytesUntilCount;
 
-  LogPartition(Lifetime lifetime, int valueLongs, TableMemory memory) {
+  LogPartition(Lifetime lifetime, int valueLongs, TableMemory memory, long code) {
+    this.code = code;
     this.lifetime = lifetime;
     this.valueLongs = valueLongs;
     this.memory = memory;
@@ -223,13 +238,11 @@ abstract sealed class LogPartition implements TablePartition
   // Committing.
 
   @Override
-  public final synchronized boolean commit() {
+  public final boolean commit() {
+    boolean kept = endWrites();
     marks.beforeCommit();
     changed.clear();
     changedRun = null;
-    boolean kept = !clearing && (keeping || lifetime == Lifetime.JOB);
-    keeping = false;
-    clearing = false;
     if (!kept) {
       dropEntries();
     }
@@ -238,7 +251,17 @@ abstract sealed class LogPartition implements TablePartition
     boolean withinBound = commitsInMemory() ? applyWrites() : commitSorted();
     frozen.clean();
     settle(Math.max(0, frozen.appendedBytes() - logged));
+    committing = false;
     return withinBound;
+  }
+
+  /** Returns whether the entries of earlier rounds are kept. */
+  private synchronized boolean endWrites() {
+    boolean kept = !clearing && (keeping || lifetime == Lifetime.JOB);
+    keeping = false;
+    clearing = false;
+    committing = true;
+    return kept;
   }
 
   private void dropEntries() {
@@ -329,7 +352,7 @@ abstract sealed class LogPartition implements TablePartition
     frozen = new LogMap();
     chain = new LogChain(frozen);
     marks = new Marks(frozen, chain, changed);
-    spilledChain = Objects.requireNonNullElseGet(spilledChain, SpilledChain::new);
+    spilledChain = Objects.requireNonNullElseGet(spilledChain, () -> new SpilledChain(code));
     count(0);
   }
 
@@ -391,14 +414,14 @@ abstract sealed class LogPartition implements TablePartition
   }
 
   @Override
-  public final synchronized void restore(InputStream bytes) throws IOException {
+  public final void restore(InputStream bytes) throws IOException {
     PushbackInputStream segment = new PushbackInputStream(bytes);
     int kind = segment.read();
     if (kind >= 0) {
       segment.unread(kind);
     }
     if (kind == SegmentHead.SUMMARY && spilledChain == null) {
-      spilledChain = new SpilledChain(SpilledChain.Summary.read(segment));
+      spilledChain = new SpilledChain(code, SpilledChain.Summary.read(segment));
     } else if (spilledChain == null || spilledChain.position().summary() == null) {
       restoreUnspilled(segment);
     } else if (kind == SegmentHead.PIECE) {
@@ -410,6 +433,35 @@ abstract sealed class LogPartition implements TablePartition
       LogSegment.read(segment, valueLongs, changed, frozen::apply);
       restored(spilledChain, chain.restored(changed.size() > 0));
     }
+  }
+
+  @Override
+  public final Optional<byte[]> headOf(SavedBytes segment) {
+    boolean isSmall = segment.length() < SegmentHead.PREFIX_BYTES + (long) LEAST_OPENED_BLOCKS * memory.blockBytes();
+    return isSmall ? Optional.empty() : SegmentHead.ofPiece(segment);
+  }
+
+  @Override
+  public final Runnable open(byte[] head, SavedBytes segment) throws IOException {
+    if (spilledChain == null) {
+      throw new WireException("a chain has a run, but no summary");
+    }
+    PieceIndex index = PieceIndex.read(new ByteArrayInputStream(head));
+    Run run = runs.restoring(index);
+    run.open(index, segment);
+    Run.Piece piece = run.pieces.getLast();
+    restored(spilledChain, piece);
+    return piece::copy;
+  }
+
+  @Override
+  public final boolean readsInPlace() {
+    return runs.readsInPlace();
+  }
+
+  @Override
+  public final boolean wasSavedBySameCode() {
+    return spilledChain != null && spilledChain.wasSavedBySameCode();
   }
 
   private void restored(SpilledChain saved, Object part) {
@@ -472,7 +524,8 @@ abstract sealed class LogPartition implements TablePartition
     List<Mark> passed = spilledMarks;
     spilledMarks = List.of();
     flushedLog = null;
-    if (!marks.revert(age)) {
+    // What it has opened was the ended epoch's to read.
+    if (committing || readsInPlace() || !marks.revert(age)) {
       return false;
     }
     count(0);

@@ -39,8 +39,8 @@ public final class ObjectPartition<K, V> extends LogPartition {
   private final int minBinBytes;
 
   /** The bytes are this partition's share of its worker's heap. */
-  public ObjectPartition(ObjectTable<K, V> table, long heapBytes, TableMemory memory) {
-    super(table.lifetime(), /* valueLongs= */ 0, memory);
+  public ObjectPartition(ObjectTable<K, V> table, long heapBytes, TableMemory memory, long code) {
+    super(table.lifetime(), /* valueLongs= */ 0, memory, code);
     minBinBytes = Math.clamp(heapBytes / BIN_HEAP_FRACTION / LogIndex.SHARDS, 64 << 10, 512 << 10);
     this.table = table;
     combiner = WriteCombiner.of(table);

@@ -1,5 +1,7 @@
 package tessera.core.table.log;
 
+import org.jspecify.annotations.Nullable;
+import tessera.core.table.partition.SavedBytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,12 +19,17 @@ import tessera.protocol.WireException;
  * is saved as one segment. A run is complete once it has its last piece, and from then on any
  * number of threads may read it.
  *
+ * <p>A restored piece may at first be only <em>opened</em>: its index is here, and its blocks are
+ * read from the checkpoint's holders until a task has copied them to the file.
+ *
  * <p>Each run that a partition writes has the next <em>age</em>. One that is merged from others has
  * the range of their ages.
  */
 final class Run {
   /** How much is read or written at once when a run is gone through in order. */
   static final int CHUNK_BYTES = 64 << 10;
+
+  private static final long NOT_HERE = -1;
 
   final long firstAge;
   final long lastAge;
@@ -33,6 +40,11 @@ final class Run {
 
   /** Its maker, and each snapshot that has yet to be written. */
   private final AtomicInteger users = new AtomicInteger(1);
+
+  private final AtomicInteger uncopiedPieces = new AtomicInteger();
+
+  /** Where the blocks of the next piece begin, once some have been appended. */
+  private long nextPosition = NOT_HERE;
 
   private long records;
   private long blockBytes;
@@ -67,21 +79,44 @@ final class Run {
     return firstAge <= other.firstAge && other.lastAge <= lastAge;
   }
 
-  /** Writes blocks of the next piece. */
+  boolean readsInPlace() {
+    return uncopiedPieces.get() > 0;
+  }
+
+  /** Writes blocks of the next piece. No piece may be being copied meanwhile. */
   void append(byte[] blocks, int length) {
+    long position = write(blocks, length);
+    nextPosition = nextPosition == NOT_HERE ? position : nextPosition;
+  }
+
+  private long write(byte[] blocks, int length) {
     memory.takeDisk(length);
-    var _ = file.appendUnchecked(blocks, length);
+    return file.appendUnchecked(blocks, length);
   }
 
   /** Ends the piece whose blocks have been appended. */
   void add(PieceIndex index) {
-    pieces.add(new Piece(index, blockBytes));
-    records += index.records();
-    blockBytes += index.blockBytes();
-    indexBytes += index.bytes();
-    if (index.endsRun()) {
+    add(new Piece(index, Math.max(0, nextPosition), null));
+    nextPosition = NOT_HERE;
+    if (index.endsRun() && !readsInPlace()) {
       file.endWriting();
     }
+  }
+
+  private void add(Piece piece) {
+    pieces.add(piece);
+    records += piece.index.records();
+    blockBytes += piece.index.blockBytes();
+    indexBytes += piece.index.bytes();
+  }
+
+  /** Adds a saved piece without reading its blocks, which end its segment. */
+  void open(PieceIndex index, SavedBytes segment) {
+    if (SegmentHead.PREFIX_BYTES + index.bytes() + index.blockBytes() != segment.length()) {
+      throw new WireException("a piece of a sorted run has the wrong length");
+    }
+    uncopiedPieces.incrementAndGet();
+    add(new Piece(index, NOT_HERE, segment));
   }
 
   /** Adds a saved piece, given its index and the rest of its segment. */
@@ -128,11 +163,13 @@ final class Run {
   /** Some consecutive blocks of the run. */
   final class Piece {
     final PieceIndex index;
-    private final long position;
+    private final @Nullable SavedBytes saved;
+    private volatile long position;
 
-    private Piece(PieceIndex index, long position) {
+    private Piece(PieceIndex index, long position, @Nullable SavedBytes saved) {
       this.index = index;
       this.position = position;
+      this.saved = saved;
     }
 
     Run run() {
@@ -142,12 +179,38 @@ final class Run {
     /** Returns an array that begins with these blocks: the buffer, unless that is too short. */
     byte[] read(int first, int end, byte[] buffer) {
       int length = index.startOf(end) - index.startOf(first);
+      if (position == NOT_HERE && saved != null) {
+        return saved.read(
+            saved.length() - index.blockBytes() + index.startOf(first),
+            length,
+            blocks -> index.matches(first, end, blocks));
+      }
       byte[] into = buffer.length < length ? new byte[length] : buffer;
       file.readUnchecked(position + index.startOf(first), into, length);
       if (!index.matches(first, end, into)) {
         throw file.damaged();
       }
       return into;
+    }
+
+    /** Copies an opened piece to the file, unless its run has been dropped. */
+    void copy() {
+      if (!retain()) {
+        return;
+      }
+      try {
+        byte[] blocks = read(0, index.blocks(), RecordCursor.NO_BYTES);
+        // Several tasks may copy, and the last must not end the writing amid another's.
+        synchronized (uncopiedPieces) {
+          position = write(blocks, blocks.length);
+          if (uncopiedPieces.get() == 1 && isComplete()) {
+            file.endWriting();
+          }
+          uncopiedPieces.decrementAndGet();
+        }
+      } finally {
+        release();
+      }
     }
 
     /** Writes it as a segment. */

@@ -53,6 +53,10 @@ final class Runs {
     return complete.contains(run) || growing.contains(run);
   }
 
+  boolean readsInPlace() {
+    return !isEmpty() && all().anyMatch(Run::readsInPlace);
+  }
+
   long bytes() {
     return indexBytes;
   }
@@ -154,6 +158,7 @@ final class Runs {
 
   /**
    * Merges what is due after a commit. The newest merge goes first, since it is the shortest.
+   * Merging waits while pieces are being copied.
    *
    * @param loggedBytes what the commit has added to the recent writes
    * @param entries how many the partition has
@@ -162,7 +167,7 @@ final class Runs {
   void merge(long loggedBytes, long entries, boolean sparesNewest) {
     // A table that is no longer written still gets there.
     creditBytes += MERGING_RATE * loggedBytes + memory.blockBytes();
-    while (creditBytes > 0) {
+    while (creditBytes > 0 && !readsInPlace()) {
       beginMerge(entries, complete.size() - (sparesNewest ? 1 : 0));
       if (growing.isEmpty()) {
         creditBytes = 0;

@@ -1,5 +1,7 @@
 package tessera.core.table.log;
 
+import tessera.core.table.partition.SavedBytes;
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -33,11 +35,28 @@ final class SegmentHead {
     byte[] prefix = segment.readNBytes(PREFIX_BYTES);
     int length = prefix.length < PREFIX_BYTES ? -1 : Bytes.getInt(prefix, 1);
     byte[] content = segment.readNBytes(Math.max(0, length));
-    if (length < leastBytes
-        || content.length < length
-        || Bytes.checksum(content, length) != Bytes.getInt(prefix, 1 + Integer.BYTES)) {
+    if (length < leastBytes || !matches(prefix, content, 0)) {
       throw new WireException("the head of a segment is malformed, or was cut short");
     }
     return ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  /** The whole head of a piece; empty if the segment is no piece, or its head cannot be had. */
+  static Optional<byte[]> ofPiece(SavedBytes segment) {
+    return segment
+        .tryRead(0, PREFIX_BYTES, _ -> true)
+        .filter(prefix -> prefix[0] == PIECE)
+        .map(prefix -> PREFIX_BYTES + Bytes.getInt(prefix, 1))
+        .filter(length -> length > PREFIX_BYTES && length <= segment.length())
+        .flatMap(
+            length ->
+                segment.tryRead(0, length, head -> head[0] == PIECE && matches(head, head, PREFIX_BYTES)));
+  }
+
+  /** Whether the rest of an array is the content that a prefix announces. */
+  private static boolean matches(byte[] prefix, byte[] content, int from) {
+    int length = content.length - from;
+    return length == Bytes.getInt(prefix, 1)
+        && PieceIndex.checksum(content, from, length) == Bytes.getInt(prefix, 1 + Integer.BYTES);
   }
 }

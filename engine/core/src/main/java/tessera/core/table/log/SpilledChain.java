@@ -29,18 +29,19 @@ final class SpilledChain {
    *
    * @param segments how many of them there are
    * @param changesAreNewestRun whether the last round's changes are that, and not a list of keys
+   * @param code a hash of the code that has placed the keys, or has checked their places
    */
-  record Summary(long entries, int segments, boolean changesAreNewestRun) {
-    private static final int BYTES = Long.BYTES + Integer.BYTES + 1;
+  record Summary(long entries, int segments, boolean changesAreNewestRun, long code) {
+    private static final int BYTES = 2 * Long.BYTES + Integer.BYTES + 1;
 
     static Summary read(InputStream segment) throws IOException {
       ByteBuffer head = SegmentHead.read(segment, BYTES);
-      return new Summary(head.getLong(), head.getInt(), head.get() != 0);
+      return new Summary(head.getLong(), head.getInt(), head.get() != 0, head.getLong());
     }
 
     void write(OutputStream out) throws IOException {
       ByteBuffer head = ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      head.putLong(entries).putInt(segments).put((byte) (changesAreNewestRun ? 1 : 0));
+      head.putLong(entries).putInt(segments).put((byte) (changesAreNewestRun ? 1 : 0)).putLong(code);
       SegmentHead.write(SegmentHead.SUMMARY, head.array(), out);
     }
   }
@@ -56,15 +57,18 @@ final class SpilledChain {
   /** The run of each piece that has yet to be written. */
   private final Map<Object, Run> pins = new LinkedHashMap<>();
 
+  private final long code;
   private Position saved;
 
   /** For a partition that has just spilled. */
-  SpilledChain() {
+  SpilledChain(long code) {
+    this.code = code;
     saved = new Position(null, List.of());
   }
 
   /** For a restore, which goes on with {@link #restored}. */
-  SpilledChain(Summary summary) {
+  SpilledChain(long code, Summary summary) {
+    this.code = code;
     saved = new Position(summary, new ArrayList<>());
   }
 
@@ -75,6 +79,10 @@ final class SpilledChain {
 
   void restored(Object part) {
     saved.parts.add(part);
+  }
+
+  boolean wasSavedBySameCode() {
+    return saved.summary != null && saved.summary.code == code;
   }
 
   Position position() {
@@ -112,7 +120,7 @@ final class SpilledChain {
         changes.add(Segment.NONE.asRenewal(table, partition, 1 + parts.size()));
       }
     }
-    Summary summary = new Summary(entries, wanted.size(), changesAreNewestRun);
+    Summary summary = new Summary(entries, wanted.size(), changesAreNewestRun, code);
     if (saved.summary == null) {
       changes.add(segmentOf(summary, Integer.MAX_VALUE).asLastingSnapshot(table, partition));
     } else if (!summary.equals(saved.summary)) {

@@ -1,5 +1,6 @@
 package tessera.core.table.partition;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -42,6 +43,32 @@ public interface TablePartition {
 
   /** Applies a segment that a snapshot wrote, or throws if it is malformed. */
   void restore(InputStream segment) throws IOException;
+
+  /**
+   * The checked front of a segment, if the rest can be read in place. Called on any task, before
+   * the earlier segments have been applied.
+   */
+  default Optional<byte[]> headOf(SavedBytes segment) {
+    return Optional.empty();
+  }
+
+  /**
+   * In place of {@link #restore}, for a segment that has such a head. Returns what copies the rest,
+   * which runs on a task of the epoch beside its rounds.
+   */
+  default Runnable open(byte[] head, SavedBytes segment) throws IOException {
+    throw new IllegalStateException("no segment of this partition is read in place");
+  }
+
+  /** Whether it still reads a segment in place. */
+  default boolean readsInPlace() {
+    return false;
+  }
+
+  /** Whether what it has restored is known to have been saved by the job's present code. */
+  default boolean wasSavedBySameCode() {
+    return false;
+  }
 
   /** Roughly; callable from any thread. */
   long bytes();

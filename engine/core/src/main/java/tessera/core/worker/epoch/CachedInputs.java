@@ -1,5 +1,9 @@
 package tessera.core.worker.epoch;
 
+import java.nio.charset.StandardCharsets;
+import tessera.core.stage.Stage;
+import tessera.core.metadata.Term;
+import tessera.protocol.JobSpec;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,7 +58,7 @@ public record CachedInputs(
           kept.localFiles,
           kept.parts,
           kept.written,
-          tablesOf(kept.job, kept.localFiles));
+          tablesOf(kept.job, plan.spec(), kept.localFiles));
     }
     Declarations job =
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
@@ -72,12 +76,15 @@ public record CachedInputs(
         localFiles,
         new WorkerParts(saving, localFiles),
         new WrittenParts(),
-        tablesOf(job, localFiles));
+        tablesOf(job, plan.spec(), localFiles));
   }
 
   /** A round of serving changes little, and clients wait for a restore. */
-  private static KeptTables tablesOf(Declarations job, LocalFiles files) {
-    return new KeptTables(/* undoable= */ !job.allServices().isEmpty(), Optional.of(files));
+  private static KeptTables tablesOf(Declarations job, JobSpec spec, LocalFiles files) {
+    // The bundled jobs have no jar, and change with the release.
+    List<Object> code = List.of(Term.FORMAT, spec.code(), spec.jarDigest(), spec.arguments());
+    long hash = Stage.hash(0, code.toString().getBytes(StandardCharsets.UTF_8));
+    return new KeptTables(/* undoable= */ !job.allServices().isEmpty(), Optional.of(files), hash);
   }
 
   boolean canBeKeptFor(EpochPlan plan) {

@@ -1,5 +1,6 @@
 package tessera.core.worker.epoch;
 
+import tessera.core.table.partition.TablePartition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -399,6 +400,7 @@ public final class WorkerEpoch {
     private volatile @Nullable Step loading;
     private volatile @Nullable RoundRunner runner;
     private Optional<RowCollector> published = Optional.empty();
+    private final List<Runnable> uncopied = new ArrayList<>();
     private boolean inputsWereKept;
     private long startingCheckpoint;
     private ByteArrayOutputStream sentAhead = new ByteArrayOutputStream();
@@ -525,7 +527,7 @@ public final class WorkerEpoch {
       receipts.saved(save.checkpoint());
       // Tables that hold nothing from outside clients could be computed again.
       boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
-      checkpoints.save(save, snapshots, replaceable);
+      checkpoints.save(save, snapshots, replaceable, kept().readsInPlace());
     }
 
     /** The bytes that each table holds here, roughly, by name. */
@@ -554,8 +556,17 @@ public final class WorkerEpoch {
         }
 
         @Override
-        public void stepDone() {
+        public Optional<TablePartition> opener(int table, int partition) {
+          return Optional.of(kept().partition(table, partition));
+        }
+
+        @Override
+        public void stepDone(List<Runnable> copying) {
+          uncopied.addAll(copying);
           if (lastStep) {
+            TaskQueue copier = new TaskQueue(context.scope(), "copy", 1);
+            uncopied.forEach(piece -> copier.add(_ -> piece.run()));
+            uncopied.clear();
             kept().mark(startingCheckpoint);
             receipts.restored(startingCheckpoint, epoch);
           }

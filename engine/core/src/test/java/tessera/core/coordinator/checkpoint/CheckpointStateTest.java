@@ -55,7 +55,7 @@ class CheckpointStateTest {
   /** One epoch. Returns the rounds that it saved. */
   private List<Long> runFor(int rounds) {
     checkpoints.epochEnded();
-    checkpoints.resumed(dataset.recorded(), SECONDS.toNanos(seconds));
+    checkpoints.resumed(dataset.recorded(), /* opened= */ false, SECONDS.toNanos(seconds));
     long first = savedRound();
 
     List<Long> saved = new ArrayList<>();
@@ -70,7 +70,7 @@ class CheckpointStateTest {
 
   private void save(long round) {
     long id = checkpoints.begin(round, new byte[0], SECONDS.toNanos(seconds));
-    checkpoints.filesDurable(new EpochMessage.FilesDurable(id, List.of(), List.of()));
+    checkpoints.filesDurable(new EpochMessage.FilesDurable(id, List.of(), List.of(), /* readsInPlace= */ false));
     assertThat(checkpoints.advance()).isEqualTo(CheckpointState.Progress.RECORDING);
     checkpoints.committed(SECONDS.toNanos(seconds + 1));
   }

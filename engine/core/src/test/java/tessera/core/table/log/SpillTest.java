@@ -1,5 +1,10 @@
 package tessera.core.table.log;
 
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import tessera.core.table.partition.SavedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,7 +59,7 @@ class SpillTest {
 
   private record Numbers(HashedPartition partition, int width) implements Subject {
     Numbers(int width, Lifetime lifetime, TableMemory memory) {
-      this(new HashedPartition(SUM, width, lifetime, 1 << 10, memory), width);
+      this(new HashedPartition(SUM, width, lifetime, 1 << 10, memory, /* code= */ 0), width);
     }
 
     @Override
@@ -108,7 +113,7 @@ class SpillTest {
 
   private record Texts(ObjectPartition<String, String> partition) implements Subject {
     Texts(TableMemory memory) {
-      this(new ObjectPartition<>(TEXTS, 1 << 10, memory));
+      this(new ObjectPartition<>(TEXTS, 1 << 10, memory, /* code= */ 0));
     }
 
     /** Some are empty, and some long; many are prefixes of others, or end in zeros. */
@@ -161,6 +166,11 @@ class SpillTest {
     private SavedChain chain = new SavedChain();
     private boolean lasting;
 
+    /** Every other restore only opens the runs. */
+    private boolean opens;
+
+    private final Queue<Runnable> uncopied = new ArrayDeque<>();
+
     /** The two latest checkpoints, the latest first. */
     private final List<Checkpoint> checkpoints = new ArrayList<>();
 
@@ -193,8 +203,16 @@ class SpillTest {
       if (!keeps || !subject.partition().revert(age)) {
         subject.partition().release();
         subject = make.apply(memory);
+        uncopied.clear();
+        opens = !opens;
         for (byte[] segment : from.segments) {
-          subject.partition().restore(new ByteArrayInputStream(segment));
+          SavedBytes saved = new InArray(segment);
+          Optional<byte[]> head = opens ? subject.partition().headOf(saved) : Optional.empty();
+          if (head.isPresent()) {
+            uncopied.add(subject.partition().open(head.get(), saved));
+          } else {
+            subject.partition().restore(new ByteArrayInputStream(segment));
+          }
         }
       }
       subject.partition().mark(undoable);
@@ -203,6 +221,29 @@ class SpillTest {
       chain = new SavedChain();
       chain.segments.addAll(from.lasting ? from.segments : List.of());
       lasting = from.lasting;
+    }
+  }
+
+  private static final class InArray implements SavedBytes {
+    private final byte[] bytes;
+
+    InArray(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public long length() {
+      return bytes.length;
+    }
+
+    @Override
+    public Optional<byte[]> tryRead(long at, int length, Predicate<byte[]> isIntact) {
+      return Optional.of(Arrays.copyOfRange(bytes, (int) at, (int) at + length)).filter(isIntact);
+    }
+
+    @Override
+    public byte[] read(long at, int length, Predicate<byte[]> isIntact) {
+      return tryRead(at, length, isIntact).orElseThrow();
     }
   }
 
@@ -269,6 +310,9 @@ class SpillTest {
     Saved tested = new Saved(make, limitedTo(limit));
     for (int round = 0; round < 150; round++) {
       List<Subject> both = List.of(model.subject, tested.subject);
+      for (int left = random.nextInt(30); left > 0 && !tested.uncopied.isEmpty(); left--) {
+        tested.uncopied.remove().run();
+      }
       write(random, keys, both);
       int probed = random.nextInt(keys);
       assertThat(tested.subject.read(probed)).isEqualTo(model.subject.read(probed));
@@ -366,6 +410,26 @@ class SpillTest {
       saved.save(List.of(), /* undoable= */ false);
     }
     assertThat(saved.chain.bytes()).isLessThan(4L * 10_000 * LogRecord.sizeFor(8, 8));
+  }
+
+  @Test
+  void openedPartitionAnswersBeforeItHasCopiedAnything() throws IOException {
+    TableMemory memory = limitedTo(1 << 20);
+    Saved saved = new Saved(each -> new Numbers(1, Lifetime.JOB, each), memory);
+    fill(saved.subject, 0, 100_000);
+    Object value = saved.subject.read(77);
+    saved.save(List.of(), /* undoable= */ false);
+    disk.writtenBytes = 0;
+
+    saved.recover(0, /* keeps= */ false, memory, /* undoable= */ false);
+
+    assertThat(saved.subject.partition().size()).isEqualTo(100_000);
+    assertThat(saved.subject.read(77)).isEqualTo(value);
+    assertThat(disk.writtenBytes).isLessThan(saved.chain.bytes() / 50);
+    assertThat(saved.subject.partition().readsInPlace()).isTrue();
+    saved.uncopied.forEach(Runnable::run);
+    assertThat(saved.subject.partition().readsInPlace()).isFalse();
+    assertThat(saved.subject.read(77)).isEqualTo(value);
   }
 
   @Test

@@ -1,0 +1,44 @@
+package tessera.core.checkpoint;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import tessera.core.store.Manifest;
+import tessera.core.store.SavedFileReader;
+import tessera.core.store.SegmentSearch;
+import tessera.core.table.partition.SavedBytes;
+import tessera.core.task.Scope;
+
+/** A segment on the workers' disks, which a partition reads until it has a copy of its own. */
+record OpenedSegment(
+    Scope scope, SavedFileReader reader, Manifest.SavedFile file, Manifest.Segment segment)
+    implements SavedBytes {
+  @Override
+  public long length() {
+    return segment.bytes();
+  }
+
+  @Override
+  public Optional<byte[]> tryRead(long at, int length, Predicate<byte[]> isIntact) {
+    try {
+      return SegmentSearch.readPart(reader, file, segment.offset() + at, length, isIntact);
+    } catch (IOException _) {
+      // Only shared storage throws, and that is not read in place.
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public byte[] read(long at, int length, Predicate<byte[]> isIntact) {
+    return tryRead(at, length, isIntact).orElseGet(this::fail);
+  }
+
+  /** It throws nothing until the epoch has ended, so that no kernel can catch it and go on. */
+  private byte[] fail() {
+    scope.fail(
+        new IOException(
+            "cannot read an opened table: no good copy of checkpoint file " + file.name().fileName() + " is within reach"));
+    return scope.await(new CompletableFuture<byte[]>());
+  }
+}

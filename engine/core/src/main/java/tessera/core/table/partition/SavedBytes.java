@@ -1,0 +1,18 @@
+package tessera.core.table.partition;
+
+import java.util.Optional;
+import java.util.function.Predicate;
+
+/**
+ * A segment of the checkpoint that an epoch has restored, read in place from whichever holder has
+ * it. It may be used on any task of that epoch. Reads wait, so the caller holds no lock.
+ */
+public interface SavedBytes {
+  long length();
+
+  /** Some of its bytes, from the first holder whose answer passes the caller's check. */
+  Optional<byte[]> tryRead(long at, int length, Predicate<byte[]> isIntact);
+
+  /** The same. If there is no such holder the epoch fails, and the next restores every byte. */
+  byte[] read(long at, int length, Predicate<byte[]> isIntact);
+}
