@@ -191,7 +191,8 @@ public sealed interface EpochMessage {
    * @param missing of the earlier copies that {@link Save} named
    * @param readsInPlace whether a worker still reads the files that the epoch has restored
    */
-  record FilesDurable(long checkpoint, List<byte[]> reports, List<MissingCopy> missing, boolean readsInPlace)
+  record FilesDurable(
+      long checkpoint, List<byte[]> reports, List<MissingCopy> missing, boolean readsInPlace)
       implements EpochMessage {
     /** The rank of the worker whose report came last. */
     public int lastWriter(int members) {

@@ -50,12 +50,6 @@ final class FailureChecker {
       job.onEvent(new NothingReportsAViolation(world)::checkEvent);
       job.onEvent(
           event -> event.get("kept_parts").ifPresent(_ -> world.reach("output parts were kept")));
-      job.onEvent(
-          event ->
-              event
-                  .get("cause")
-                  .filter(cause -> event.kind().equals("fault") && cause.contains("cannot read an opened"))
-                  .ifPresent(_ -> world.reach("an opened run could not be read")));
       job.onStop(() -> job.failure().ifPresent(failure -> judge(workload, failure)));
     }
   }

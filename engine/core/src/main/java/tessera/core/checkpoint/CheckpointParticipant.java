@@ -99,7 +99,8 @@ public final class CheckpointParticipant {
    *     third lost disk is ten times as likely to destroy stripes as copies
    * @param inPlace whether this worker still reads the files of the checkpoint that it restored
    */
-  public void save(EpochMessage.Save save, List<Snapshot> snapshots, boolean replaceable, boolean inPlace) {
+  public void save(
+      EpochMessage.Save save, List<Snapshot> snapshots, boolean replaceable, boolean inPlace) {
     long checkpoint = save.checkpoint();
     uploads.replaceable = replaceable;
     CompletableFuture<Boolean> written = new CompletableFuture<>();
@@ -123,7 +124,9 @@ public final class CheckpointParticipant {
                   .map(file -> new MissingCopy(context.self(), file, answer.isPresent()))
                   .toList();
           scope.post(
-              () -> received(new EpochMessage.FilesDurable(checkpoint, List.of(encoded), gone, inPlace)));
+              () ->
+                  received(
+                      new EpochMessage.FilesDurable(checkpoint, List.of(encoded), gone, inPlace)));
         });
   }
 

@@ -38,7 +38,9 @@ record OpenedSegment(
   private byte[] fail() {
     scope.fail(
         new IOException(
-            "cannot read an opened table: no good copy of checkpoint file " + file.name().fileName() + " is within reach"));
+            "cannot read an opened table: no good copy of checkpoint file "
+                + file.name().fileName()
+                + " is within reach"));
     return scope.await(new CompletableFuture<byte[]>());
   }
 }

@@ -31,7 +31,8 @@ public final class RestorePlan {
       List<Manifest.Chain> chains,
       List<Manifest.SavedFile> files,
       Map<String, String> addresses,
-      boolean checksKeys, boolean opens) {}
+      boolean checksKeys,
+      boolean opens) {}
 
   /**
    * How a restore went.
@@ -41,8 +42,12 @@ public final class RestorePlan {
    * @param opened whether some segment is being read in place
    */
   public record Result(
-      List<BadCopy> bad, List<SavedFileName> lost, List<SavedFileName> unavailable, boolean opened) {
-    public static final Result WHOLE = new Result(List.of(), List.of(), List.of(), /* opened= */ false);
+      List<BadCopy> bad,
+      List<SavedFileName> lost,
+      List<SavedFileName> unavailable,
+      boolean opened) {
+    public static final Result WHOLE =
+        new Result(List.of(), List.of(), List.of(), /* opened= */ false);
 
     public boolean isWhole() {
       return lost.isEmpty() && unavailable.isEmpty();
@@ -50,7 +55,10 @@ public final class RestorePlan {
 
     public Result plus(Result other) {
       return new Result(
-          union(bad, other.bad), union(lost, other.lost), union(unavailable, other.unavailable), opened || other.opened);
+          union(bad, other.bad),
+          union(lost, other.lost),
+          union(unavailable, other.unavailable),
+          opened || other.opened);
     }
 
     private static <T> List<T> union(List<T> some, List<T> others) {
@@ -73,7 +81,11 @@ public final class RestorePlan {
 
   /** The addresses are those of all live workers, by name, whether or not they are in the epoch. */
   public RestorePlan(
-      Manifest manifest, Placement placement, Map<String, String> addresses, boolean checksKeys, boolean opens) {
+      Manifest manifest,
+      Placement placement,
+      Map<String, String> addresses,
+      boolean checksKeys,
+      boolean opens) {
     this.opens = opens;
     this.addresses = addresses;
     this.checksKeys = checksKeys;

@@ -1,7 +1,5 @@
 package tessera.core.checkpoint;
 
-import tessera.core.table.partition.SavedBytes;
-import tessera.core.table.partition.TablePartition;
 import static java.util.stream.Collectors.groupingBy;
 
 import java.io.ByteArrayInputStream;
@@ -28,6 +26,8 @@ import tessera.core.store.SavedFileReader;
 import tessera.core.store.SegmentSearch;
 import tessera.core.store.SegmentSearch.BadCopy;
 import tessera.core.store.WorkerStore;
+import tessera.core.table.partition.SavedBytes;
+import tessera.core.table.partition.TablePartition;
 import tessera.core.task.Scope;
 import tessera.protocol.SavedFileName;
 import tessera.protocol.Wire;
@@ -101,7 +101,8 @@ public final class RestoreStep implements Step {
     scope = context.scope();
     this.command =
         command.length == 0
-            ? new RestorePlan.Command(List.of(), List.of(), Map.of(), /* checksKeys= */ false, /* opens= */ false)
+            ? new RestorePlan.Command(
+                List.of(), List.of(), Map.of(), /* checksKeys= */ false, /* opens= */ false)
             : Wire.decode(RestorePlan.Command.class, command);
     chains =
         this.command.chains().stream()
@@ -128,7 +129,9 @@ public final class RestoreStep implements Step {
       tables.stepDone(List.copyOf(copying));
     }
     List<BadCopy> bad = reader.badCopies.stream().distinct().toList();
-    return Wire.encode(Result.class, new Result(bad, List.copyOf(lost), List.copyOf(unavailable), !copying.isEmpty()));
+    return Wire.encode(
+        Result.class,
+        new Result(bad, List.copyOf(lost), List.copyOf(unavailable), !copying.isEmpty()));
   }
 
   @Override

@@ -4,6 +4,6 @@
  * <p>{@link tessera.core.input.Scan} lists an input in splits, and {@link
  * tessera.core.input.SplitAssignment} says who should read which. {@link
  * tessera.core.input.LocalFile} keeps what a worker builds from the splits on its own disk, so that
- * only mutable tables must fit in memory.
+ * it need not fit in memory.
  */
 package tessera.core.input;

@@ -1,6 +1,5 @@
 package tessera.core.store;
 
-import java.util.function.Predicate;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.zip.CRC32C;
 import tessera.protocol.Payload;
 import tessera.protocol.SavedFileName;
@@ -102,7 +102,11 @@ public final class SegmentSearch {
    * has read before, so no copy is reported as bad.
    */
   public static Optional<byte[]> readPart(
-      SavedFileReader reader, Manifest.SavedFile file, long offset, int length, Predicate<byte[]> isIntact)
+      SavedFileReader reader,
+      Manifest.SavedFile file,
+      long offset,
+      int length,
+      Predicate<byte[]> isIntact)
       throws IOException {
     var part = new Manifest.Segment(file.name(), offset, length, /* crc= */ 0);
     SegmentSearch search = new SegmentSearch(reader, file, part);

@@ -116,7 +116,9 @@ public final class OwnedTables {
               table.index(),
               partition,
               _ -> true,
-              () -> new HashedPartition(merger, width, table.lifetime(), heapShare, kept.memory(), kept.code()));
+              () ->
+                  new HashedPartition(
+                      merger, width, table.lifetime(), heapShare, kept.memory(), kept.code()));
         };
     return new NumberTable(table, format, partitionerOf(table.keys()), placement, worker, make);
   }

@@ -27,8 +27,8 @@ import tessera.protocol.SavedFileName;
  *
  * <ul>
  *   <li>It is <em>unsafe</em>: it is lost, or has too few copies. No checkpoint may name it, so it
- *       is rewritten at once. This is the only reason that applies to chains that do not last, and
- *       to a saved input.
+ *       is rewritten at once. This is the only reason that applies to large chains that do not
+ *       last, and to a saved input.
  *   <li>It is <em>inherited</em> from an earlier epoch, so its holders may have lost their copies.
  *       One that has a spare copy is left to repair.
  *   <li>It is <em>wasteful</em>: many chains share a file, and one live segment keeps all of it on
@@ -46,6 +46,8 @@ public record ChainCompaction(
   private static final int WASTE_FRACTION = 8;
 
   private static final int CHECKPOINTS_OF_SLACK = 4;
+
+  private static final long SMALL_CHAIN_BYTES = 256 << 10;
 
   /** Bounds the messages of one checkpoint. The next one goes on with the rest. */
   private static final int MAX_REWRITES = 1 << 17;
@@ -105,8 +107,7 @@ public record ChainCompaction(
     for (Chain chain : names.isEmpty() ? List.<Chain>of() : base.chains()) {
       for (int position = 0; position < chain.segments().size(); position++) {
         if (names.contains(chain.segments().get(position).file())) {
-          rewrites.add(
-              new SegmentRewrite(chain.table(), chain.partition(), chain.lasting() ? position : 0));
+          rewrites.add(rewriteOf(chain, position));
         }
       }
     }
@@ -139,17 +140,21 @@ public record ChainCompaction(
   }
 
   /**
-   * The segments of each file that only lasting chains of tables use. No other file can be freed,
-   * but for a saved input, which is too large to be written again without need.
+   * The segments of each file that can be freed. A saved input is too large to be written again
+   * without need. A chain that does not last must be written as a whole, which is done only for a
+   * small one that would otherwise keep the dead segments of lasting ones.
    */
   private static Map<SavedFileName, List<Use>> uses(Manifest base) {
     Map<SavedFileName, List<Use>> uses = new HashMap<>();
     Set<SavedFileName> fixed = new HashSet<>();
+    boolean anyLasts =
+        base.chains().stream().anyMatch(chain -> chain.lasting() && !chain.isInput());
     for (Chain chain : base.chains()) {
+      boolean movable = !chain.isInput() && (chain.lasting() || (anyLasts && isSmall(chain)));
       for (int position = 0; position < chain.segments().size(); position++) {
         Manifest.Segment segment = chain.segments().get(position);
-        if (chain.lasting() && !chain.isInput()) {
-          SegmentRewrite rewrite = new SegmentRewrite(chain.table(), chain.partition(), position);
+        if (movable) {
+          SegmentRewrite rewrite = rewriteOf(chain, position);
           uses.computeIfAbsent(segment.file(), _ -> new ArrayList<>())
               .add(new Use(rewrite, segment.bytes()));
         } else {
@@ -159,5 +164,17 @@ public record ChainCompaction(
     }
     uses.keySet().removeAll(fixed);
     return uses;
+  }
+
+  private static boolean isSmall(Chain chain) {
+    long bytes = 0;
+    for (Manifest.Segment segment : chain.segments()) {
+      bytes += segment.bytes();
+    }
+    return bytes <= SMALL_CHAIN_BYTES;
+  }
+
+  private static SegmentRewrite rewriteOf(Chain chain, int position) {
+    return new SegmentRewrite(chain.table(), chain.partition(), chain.lasting() ? position : 0);
   }
 }

@@ -78,7 +78,10 @@ public final class CheckpointState {
 
   private Runnable unpinRestoring = () -> {};
 
-  /** Whether storage has failed since the last restore, which may have been in a file that it opened. */
+  /**
+   * Whether storage has failed since the last restore, which may have been in a file that it
+   * opened.
+   */
   private boolean restoresEveryByte;
 
   private final Set<SavedFileName> doubted = new HashSet<>();

@@ -1,6 +1,5 @@
 package tessera.core.coordinator.job;
 
-import tessera.core.checkpoint.RestorePlan;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.CallQueue;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
 import tessera.core.coordinator.checkpoint.CheckpointState;
@@ -28,7 +28,6 @@ import tessera.core.store.DatasetDirectory;
 import tessera.core.store.Manifest;
 import tessera.core.store.ReplicaSet;
 import tessera.core.store.Safety;
-import tessera.core.store.SegmentSearch;
 import tessera.core.store.SharedFiles;
 import tessera.core.store.StoreCopy;
 import tessera.core.store.StoreLayout;

@@ -300,7 +300,8 @@ final class Epoch {
         checkpoints.state.restoring().only(chains),
         plan.placement(),
         checkpoints.dataset.liveHolders(),
-        /* checksKeys= */ !checkpoints.hasRestored(), checkpoints.state.mayOpenRuns());
+        /* checksKeys= */ !checkpoints.hasRestored(),
+        checkpoints.state.mayOpenRuns());
   }
 
   /** A step runs without a checkpoint too, and then leaves the tables empty. */

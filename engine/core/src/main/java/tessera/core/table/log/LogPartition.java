@@ -1,7 +1,6 @@
 package tessera.core.table.log;
 
 import java.io.ByteArrayInputStream;
-import tessera.core.table.partition.SavedBytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Lifetime;
 import tessera.core.step.Snapshot;
+import tessera.core.table.partition.SavedBytes;
 import tessera.core.table.partition.Segment;
 import tessera.core.table.partition.TablePartition;
 import tessera.core.table.primitive.LongList;
@@ -437,7 +437,9 @@ abstract sealed class LogPartition implements TablePartition
 
   @Override
   public final Optional<byte[]> headOf(SavedBytes segment) {
-    boolean isSmall = segment.length() < SegmentHead.PREFIX_BYTES + (long) LEAST_OPENED_BLOCKS * memory.blockBytes();
+    boolean isSmall =
+        segment.length()
+            < SegmentHead.PREFIX_BYTES + (long) LEAST_OPENED_BLOCKS * memory.blockBytes();
     return isSmall ? Optional.empty() : SegmentHead.ofPiece(segment);
   }
 
@@ -507,6 +509,9 @@ abstract sealed class LogPartition implements TablePartition
 
   @Override
   public final synchronized void mark(boolean undoable) {
+    if (spilledChain != null && spilledChain.restoring().isPresent()) {
+      throw new WireException("a restored chain lacks some of the segments that it counts");
+    }
     marks.add(undoable);
     if (spilledChain != null) {
       Mark mark = new Mark(spilledChain.position(), entries, changedRun);

@@ -1,15 +1,15 @@
 package tessera.core.table.log;
 
-import org.jspecify.annotations.Nullable;
-import tessera.core.table.partition.SavedBytes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.step.Aborted;
+import tessera.core.table.partition.SavedBytes;
 import tessera.protocol.Failure;
 import tessera.protocol.WireException;
 

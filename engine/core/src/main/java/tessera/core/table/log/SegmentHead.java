@@ -1,12 +1,12 @@
 package tessera.core.table.log;
 
-import tessera.core.table.partition.SavedBytes;
-import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Optional;
+import tessera.core.table.partition.SavedBytes;
 import tessera.protocol.WireException;
 import tessera.protocol.encoding.Bytes;
 
@@ -50,7 +50,8 @@ final class SegmentHead {
         .filter(length -> length > PREFIX_BYTES && length <= segment.length())
         .flatMap(
             length ->
-                segment.tryRead(0, length, head -> head[0] == PIECE && matches(head, head, PREFIX_BYTES)));
+                segment.tryRead(
+                    0, length, head -> head[0] == PIECE && matches(head, head, PREFIX_BYTES)));
   }
 
   /** Whether the rest of an array is the content that a prefix announces. */

@@ -41,7 +41,10 @@ final class SpilledChain {
 
     void write(OutputStream out) throws IOException {
       ByteBuffer head = ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN);
-      head.putLong(entries).putInt(segments).put((byte) (changesAreNewestRun ? 1 : 0)).putLong(code);
+      head.putLong(entries)
+          .putInt(segments)
+          .put((byte) (changesAreNewestRun ? 1 : 0))
+          .putLong(code);
       SegmentHead.write(SegmentHead.SUMMARY, head.array(), out);
     }
   }

@@ -31,8 +31,8 @@ public final class TableMemory {
   /** The free space is looked at each time that so much more has been written. */
   private static final long DISK_CHECK_BYTES = 16 << 20;
 
-  /** Its runs, as much again while they are merged, and three workers' checkpoints. */
-  private static final int DISK_FACTOR = 5;
+  /** Its runs, as much again while they are merged, and three copies of two checkpoints. */
+  private static final int DISK_FACTOR = 8;
 
   private final Optional<LocalFiles> files;
   private final boolean serves;

@@ -1,9 +1,9 @@
 package tessera.core.table.partition;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Optional;
 import tessera.core.step.Snapshot;
 
 /**

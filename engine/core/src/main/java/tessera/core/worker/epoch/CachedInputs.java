@@ -1,10 +1,7 @@
 package tessera.core.worker.epoch;
 
-import java.nio.charset.StandardCharsets;
-import tessera.core.stage.Stage;
-import tessera.core.metadata.Term;
-import tessera.protocol.JobSpec;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -15,15 +12,18 @@ import tessera.core.input.LocalFiles;
 import tessera.core.job.Declarations;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.output.WrittenParts;
+import tessera.core.metadata.Term;
 import tessera.core.output.OutputDirectory;
 import tessera.core.saved.InputSaving;
 import tessera.core.saved.WorkerParts;
 import tessera.core.spi.Environment;
 import tessera.core.spi.FileStore;
+import tessera.core.stage.Stage;
 import tessera.core.store.DatasetDirectory;
 import tessera.core.table.KeptTables;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Fault;
+import tessera.protocol.JobSpec;
 
 /**
  * What a worker keeps of a job from one epoch to the next: its code, the parts that it has written,

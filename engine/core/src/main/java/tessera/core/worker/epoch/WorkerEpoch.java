@@ -1,6 +1,5 @@
 package tessera.core.worker.epoch;
 
-import tessera.core.table.partition.TablePartition;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -52,6 +51,7 @@ import tessera.core.store.Manifest;
 import tessera.core.store.WorkerStore;
 import tessera.core.table.KeptTables;
 import tessera.core.table.KeyRanges;
+import tessera.core.table.partition.TablePartition;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.core.task.Ticks;

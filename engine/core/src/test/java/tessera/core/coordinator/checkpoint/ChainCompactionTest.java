@@ -82,6 +82,21 @@ class ChainCompactionTest {
     assertThat(written).isLessThan(5000 * MB);
   }
 
+  @Test
+  void smallChainThatDoesNotLastKeepsNoDeadSegments() {
+    ChainCompaction compaction = epoch(true);
+    for (long id = 1; id <= 3; id++) {
+      List<ChainChange> changes =
+          List.of(
+              new ChainChange(0, 0, true, Optional.empty(), 1, 0, 0, 100 * MB, 0),
+              new ChainChange(1, 0, false, Optional.empty(), 0, 0, 100 * MB, 50, 0));
+      var report = new SavedFileReport(new SavedFileName(id, 0), HERE, 0, changes);
+      manifest = manifest.next(id, id, new byte[0], List.of(report));
+    }
+    assertThat(compaction.choose(manifest, safeFiles()).get(0))
+        .containsExactly(new SegmentRewrite(1, 0, 0));
+  }
+
   /** With the manifest recorded, as that which a checkpoint builds on usually is. */
   private Predicate<Manifest.SavedFile> safeFiles() {
     Dataset dataset = store.dataset(1);

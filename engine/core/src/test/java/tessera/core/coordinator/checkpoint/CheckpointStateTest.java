@@ -70,7 +70,8 @@ class CheckpointStateTest {
 
   private void save(long round) {
     long id = checkpoints.begin(round, new byte[0], SECONDS.toNanos(seconds));
-    checkpoints.filesDurable(new EpochMessage.FilesDurable(id, List.of(), List.of(), /* readsInPlace= */ false));
+    checkpoints.filesDurable(
+        new EpochMessage.FilesDurable(id, List.of(), List.of(), /* readsInPlace= */ false));
     assertThat(checkpoints.advance()).isEqualTo(CheckpointState.Progress.RECORDING);
     checkpoints.committed(SECONDS.toNanos(seconds + 1));
   }

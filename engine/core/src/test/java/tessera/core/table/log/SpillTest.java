@@ -1,23 +1,22 @@
 package tessera.core.table.log;
 
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import java.util.function.Predicate;
-import tessera.core.table.partition.SavedBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,6 +32,7 @@ import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.step.Snapshot;
 import tessera.core.table.SavedChain;
+import tessera.core.table.partition.SavedBytes;
 import tessera.core.table.primitive.Merger;
 
 /**
