@@ -109,7 +109,7 @@ public final class SimulatedLocalDisk implements LocalDisk {
 
       @Override
       public void endWriting() {
-        world.reach("a sorted run was completed");
+        world.reach("a file of sorted runs was filled");
       }
 
       @Override

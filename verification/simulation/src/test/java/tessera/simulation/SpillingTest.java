@@ -17,7 +17,7 @@ class SpillingTest {
     assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
     assertThat(seeds.reached())
         .containsKeys(
-            "a sorted run was completed",
+            "a file of sorted runs was filled",
             "a checkpoint was taken while runs were read in place",
             "event: recovery",
             "faults during a recovery",

@@ -102,7 +102,7 @@ final class RecordSorter implements AutoCloseable {
   }
 
   private void write(RecordCursor records, long age) {
-    runs.add(new Run(memory, age, age));
+    runs.add(new Run(memory, RunFiles.Kind.PENDING, age, age));
     RunWriter writer = new RunWriter(runs.getLast(), memory, /* filtered= */ false);
     while (records.next()) {
       writer.add(records.bytes, records.at);

@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
@@ -36,7 +37,10 @@ final class Run {
   final List<Piece> pieces = new ArrayList<>();
 
   private final TableMemory memory;
-  private final LocalFile file;
+  private final RunFiles.Kind kind;
+
+  /** From its first bytes on. */
+  private volatile RunFiles.@Nullable Shared shared;
 
   /** Its maker, and each snapshot that has yet to be written. */
   private final AtomicInteger users = new AtomicInteger(1);
@@ -50,11 +54,11 @@ final class Run {
   private long blockBytes;
   private long indexBytes;
 
-  Run(TableMemory memory, long firstAge, long lastAge) {
+  Run(TableMemory memory, RunFiles.Kind kind, long firstAge, long lastAge) {
     this.memory = memory;
     this.firstAge = firstAge;
     this.lastAge = lastAge;
-    file = memory.newFile();
+    this.kind = kind;
   }
 
   long records() {
@@ -90,8 +94,17 @@ final class Run {
   }
 
   private long write(byte[] blocks, int length) {
-    memory.takeDisk(length);
-    return file.appendUnchecked(blocks, length);
+    return file().append(blocks, length);
+  }
+
+  /** Only the one thread that writes may be the first to call it. */
+  private RunFiles.Shared file() {
+    RunFiles.Shared file = shared;
+    if (file == null) {
+      file = memory.runFiles().beginRun(kind);
+      shared = file;
+    }
+    return file;
   }
 
   /** Ends the piece whose blocks have been appended. */
@@ -99,7 +112,7 @@ final class Run {
     add(new Piece(index, Math.max(0, nextPosition), null));
     nextPosition = NOT_HERE;
     if (index.endsRun() && !readsInPlace()) {
-      file.endWriting();
+      file().endRun(memory.sharedFileBytes());
     }
   }
 
@@ -155,8 +168,7 @@ final class Run {
   /** The last user deletes the file. Callable from any thread. */
   void release() {
     if (users.decrementAndGet() == 0) {
-      memory.freeDisk(file.bytes());
-      file.close();
+      Optional.ofNullable(shared).ifPresent(RunFiles.Shared::release);
     }
   }
 
@@ -186,6 +198,7 @@ final class Run {
             blocks -> index.matches(first, end, blocks));
       }
       byte[] into = buffer.length < length ? new byte[length] : buffer;
+      LocalFile file = file().file;
       file.readUnchecked(position + index.startOf(first), into, length);
       if (!index.matches(first, end, into)) {
         throw file.damaged();
@@ -193,21 +206,18 @@ final class Run {
       return into;
     }
 
-    /** Copies an opened piece to the file, unless its run has been dropped. */
+    /** Copies an opened piece to the file, unless its run has been dropped. One at a time. */
     void copy() {
       if (!retain()) {
         return;
       }
       try {
         byte[] blocks = read(0, index.blocks(), RecordCursor.NO_BYTES);
-        // Several tasks may copy, and the last must not end the writing amid another's.
-        synchronized (uncopiedPieces) {
-          position = write(blocks, blocks.length);
-          if (uncopiedPieces.get() == 1 && isComplete()) {
-            file.endWriting();
-          }
-          uncopiedPieces.decrementAndGet();
+        position = write(blocks, blocks.length);
+        if (uncopiedPieces.get() == 1 && isComplete()) {
+          file().endRun(memory.sharedFileBytes());
         }
+        uncopiedPieces.decrementAndGet();
       } finally {
         release();
       }

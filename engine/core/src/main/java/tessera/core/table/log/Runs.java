@@ -68,7 +68,7 @@ final class Runs {
 
   /** Begins the next run. */
   RunWriter begin() {
-    growing.add(new Run(memory, nextAge, nextAge));
+    growing.add(new Run(memory, RunFiles.Kind.COMMITTED, nextAge, nextAge));
     nextAge++;
     return new RunWriter(growing.getLast(), memory, /* filtered= */ true);
   }
@@ -104,7 +104,8 @@ final class Runs {
         return run;
       }
     }
-    growing.add(new Run(memory, index.firstAge(), index.lastAge()));
+    var kind = index.firstAge() < index.lastAge() ? RunFiles.Kind.MERGED : RunFiles.Kind.COMMITTED;
+    growing.add(new Run(memory, kind, index.firstAge(), index.lastAge()));
     nextAge = Math.max(nextAge, index.lastAge() + 1);
     return growing.getLast();
   }
@@ -200,7 +201,12 @@ final class Runs {
       }
     }
     if (end - first >= 2) {
-      growing.add(new Run(memory, complete.get(first).firstAge, complete.get(end - 1).lastAge));
+      growing.add(
+          new Run(
+              memory,
+              RunFiles.Kind.MERGED,
+              complete.get(first).firstAge,
+              complete.get(end - 1).lastAge));
     }
   }
 

@@ -3,7 +3,6 @@ package tessera.core.table.log;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
-import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 
 /**
@@ -25,20 +24,14 @@ public final class TableMemory {
 
   private static final int MAX_SORT_BYTES = 16 << 20;
   private static final int MAX_PIECE_BYTES = 8 << 20;
+  private static final int MAX_SHARED_FILE_BYTES = 16 << 20;
   private static final int MAX_BLOCK_BYTES = 4 << 10;
   private static final int MAX_FAN_IN = 64;
-
-  /** The free space is looked at each time that so much more has been written. */
-  private static final long DISK_CHECK_BYTES = 16 << 20;
-
-  /** Its runs, as much again while they are merged, and three copies of two checkpoints. */
-  private static final int DISK_FACTOR = 8;
 
   private final Optional<LocalFiles> files;
   private final boolean serves;
   private final AtomicLong heldBytes = new AtomicLong();
-  private final AtomicLong diskBytes = new AtomicLong();
-  private final AtomicLong writtenBytes = new AtomicLong();
+  private final Optional<RunFiles> runFiles;
   private final AtomicInteger spilledPartitions = new AtomicInteger();
   private volatile long limitBytes = Long.MAX_VALUE / 2;
   private volatile long regionBytes = MIN_REGION_BYTES;
@@ -48,6 +41,7 @@ public final class TableMemory {
   public TableMemory(Optional<LocalFiles> files, boolean serves) {
     this.files = files;
     this.serves = serves;
+    runFiles = files.map(RunFiles::new);
   }
 
   /** An epoch begins, in which the worker has this heap and so many partitions of each table. */
@@ -116,22 +110,12 @@ public final class TableMemory {
     return Math.clamp(limitBytes >> 20, 3, MAX_FAN_IN);
   }
 
-  LocalFile newFile() {
-    return files.orElseThrow().create();
+  /** Small runs share a file until it has so many bytes. */
+  long sharedFileBytes() {
+    return Math.min(limitBytes / 8, MAX_SHARED_FILE_BYTES);
   }
 
-  /** Before runs take so much more of the disk. Throws if that is too full. */
-  void takeDisk(long bytes) {
-    long taken = diskBytes.addAndGet(bytes);
-    if (writtenBytes.getAndAdd(bytes) % DISK_CHECK_BYTES + bytes >= DISK_CHECK_BYTES) {
-      String need =
-          "tables that outgrew memory have %d MiB there so far, which with their merges and checkpoints need up to %d MiB"
-              .formatted(Math.ceilDiv(taken, 1 << 20), Math.ceilDiv(DISK_FACTOR * taken, 1 << 20));
-      files.orElseThrow().requireRoom(bytes, need);
-    }
-  }
-
-  void freeDisk(long bytes) {
-    diskBytes.addAndGet(-bytes);
+  RunFiles runFiles() {
+    return runFiles.orElseThrow();
   }
 }

@@ -433,6 +433,21 @@ class SpillTest {
   }
 
   @Test
+  void manySmallPartitionsShareFewFiles() {
+    TableMemory memory = limitedTo(2 << 20);
+    List<Numbers> all =
+        IntStream.range(0, 300).mapToObj(_ -> new Numbers(1, Lifetime.JOB, memory)).toList();
+    memory.resize(2 << 20, all.size());
+    for (int round = 0; round < 4; round++) {
+      for (Numbers each : all) {
+        fill(each, 400 * round, 400 * (round + 1));
+      }
+    }
+    assertThat(all).filteredOn(each -> each.partition().hasRuns()).hasSizeGreaterThan(200);
+    assertThat(disk.openFiles).isLessThan(100);
+  }
+
+  @Test
   void damagedBlockIsNeitherReadNorSaved() {
     Subject numbers = new Numbers(1, Lifetime.JOB, limitedTo(4 << 10));
     fill(numbers, 0, 1000);
