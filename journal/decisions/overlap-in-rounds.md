@@ -1,6 +1,6 @@
 # Computing while totals travel
 
-Date: 2027-01-09. Status: not in the product. Its changes were measured on code that did not land.
+Date: 2027-01-09. Status: replaced by [sending before the internal edges](send-before-internal-edges.md). Its own changes did not land.
 
 **The problem.** Rounds on real machines were half idle, and on 16 cores they kept 12 or 13 busy. A round did all of its local work first, with the network idle, and then sent all of its totals with little left to compute.
 

@@ -41,5 +41,6 @@ Tests give their workers heaps of 1 GiB or less, which are never warmed.
 - About 20 processor seconds a worker, and 200 MB more of resident memory while it is idle.
 - **A cluster that is given its job within 5 s of starting gains nothing,** and nor does `run` without `--cluster`. All of the gain needs 25 s on one core.
 - **A replacement that joins a running job is warm only if it is left waiting.** Holding it back for 20 s to save 6 would lose.
+- With a job submitted at four moments of the warm-up, on one core, that ended 48 to 65 ms after the epoch began. One recovery on one-core workers waited 4 s for a member that may have been warming up, which these runs did not reproduce.
 - Drivers are not warmed. Of the 1.6 s that the first job still takes longer, 1.0 are the workers'. Hadoop's client, which costs a fresh driver seconds, is not loaded by this.
 - Only PageRank on URLs is run. Other jobs gain what they share with it, and start with its profiles, as they would after it.
