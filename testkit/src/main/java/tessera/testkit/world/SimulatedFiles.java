@@ -18,10 +18,11 @@ record SimulatedFiles(World world, Machine machine) implements FileStore {
   /** Waits for the disk that holds the location. */
   private Disk awaitDisk(String location) throws IOException {
     Disk disk = machine.diskAt(location);
+    long nanos = disk.health().stallNanosAt(location) + disk.health().operationNanos();
     if (disk.equals(machine.disk())) {
-      world.running().blockOnDisk(disk.health().operationNanos());
+      world.running().blockOnDisk(nanos);
     } else {
-      world.running().block(disk.health().stallNanosAt(location) + disk.health().operationNanos());
+      world.running().block(nanos);
     }
     disk.health().requireUp(location);
     disk.health().requireNamedFiles(location);
