@@ -18,7 +18,7 @@ The driver records one more fact with the dialect: whether each of the first lin
 |---|---|---|
 | `source,target` anywhere | Refused, by the published names. `--columns 0,1` no longer settles it, since wide files need that option anyway | A job-wide check that its ids are in no other link. Two odd pages may be just as alone, and the verdict would come after the whole scan |
 | `url,link` in a crawl | Refused, as `url` is a published name | Refusing any two words among URLs: `about home` would fail the job |
-| A later part that starts with two words | A link, in a file named as parts are, unless one is a published name | The same in every later file: `may.csv` with a header beside `january.csv` without one would be misread |
+| A later part that starts with two words | A link, in a file named as parts are, unless one is a published name or each later line has a URL | A link above URLs too: that turned a refusal into a wrong graph, and a header is far likelier to stand just there than an odd link. The same in every later file: `may.csv` with a header beside `january.csv` without one would be misread |
 | `buyer seller` above `ann bob` | Refused unless one of its words comes again. This replaced two tests for digits and capitals | Comparing whole words only: `u1 u2` above `u3 u4`, and hashes, would be refused by chance |
 | A second `0,1` among numbers | Refused until `--header-line after-comments` | Letting `--columns 0,1` settle it, which a frame of three columns needs anyway |
 | `#python java` | Refused anywhere outside a crawl, and in a crawl's first lines | Reading it as a link: lines that were commented out would come back without a word |
@@ -48,13 +48,13 @@ Words between spaces took 22 to 24 ns, against 20 to 26 and 18 to 25.
 
 ## What failed
 
-- With numeric ids, `1 2 1.0` was to be refused too, since `1.0` is a valid id. That is how programs write whole weights as floats, and two tests and the simulator's loads read it without an option. It stayed a limit.
+- With numeric ids, `1 2 1.0` at first stayed a limit, since programs write whole weights so. But `1.0` is a valid id, and a frame writes its targets so if they had gaps. It now follows the rule for `1 2 1`, which nearly every list of links passes, since its sources repeat.
+  Refusing it only where the first column rises was built too. That took more code, and still misread frames that were joined.
 - At first a crawl was an input of which *every* first line has a URL. A moved header among those lines then made it no crawl, and hid itself.
 
 ## What is left
 
-Five forms have [a twin that must be read without an option](../../docs/reference/input.md#limits). `jobs/src/test/input/limits.rows` has each beside its twin.
-One of them is new: an unusual header without any published name, at the start of a later `part-N` alone, used to be refused.
+Four forms have [a twin that must be read without an option](../../docs/reference/input.md#limits). `jobs/src/test/input/limits.rows` has each beside its twin.
 
 The driver now binds `--removed`, and `--seeds` and `--start` of a job whose graphs are all declared with text ids. Otherwise the readers of seeds still do, since the kind of ids is known only once a saved graph is opened.
 The driver judges each file of vectors, and its readers derive the same layout again from the same bytes; it is not recorded.

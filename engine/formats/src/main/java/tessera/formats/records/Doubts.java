@@ -166,10 +166,12 @@ record Doubts(
     if (delimited && isDeclared()) {
       return true;
     }
-    // A part may begin at any link, so there only the name of a column makes a line special.
-    if (!content.areLinks()
-        || (!isFirst && naming == Naming.UNKNOWN && PART.matcher(head.location()).matches())) {
+    if (!content.areLinks()) {
       return false;
+    }
+    // A part may begin at any link, so it takes the name of a column, or nothing but URLs below.
+    if (!isFirst && naming == Naming.UNKNOWN && PART.matcher(head.location()).matches()) {
+      return !later.isEmpty() && later.stream().allMatch(line -> areUrls(line, content));
     }
     // Words between blanks are the usual list, so there it takes words that do not come again.
     List<String> names = idsOf(first, content);
@@ -334,17 +336,12 @@ record Doubts(
                             && !lines.get(at).get(2).equals(lines.get(at - 1).get(2))));
   }
 
-  /**
-   * Whether a line of three fields may be a key and two ids. Any number is a text id, but one
-   * writer spells its numeric ids alike.
-   */
+  /** Whether a line of three fields may be a key and two ids. Any number is a text id. */
   private boolean mayEndInId(List<String> line) {
     if (!sink.content().numericIds() && isWhole(line.get(0))) {
       return FirstLines.isNumber(line.get(2));
     }
-    return isWhole(line.get(1))
-        && isWhole(line.get(2))
-        && line.get(1).contains(".") == line.get(2).contains(".");
+    return isWhole(line.get(1)) && isWhole(line.get(2));
   }
 
   private static boolean isWhole(String field) {

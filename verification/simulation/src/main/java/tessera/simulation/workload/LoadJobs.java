@@ -66,7 +66,7 @@ final class LoadJobs {
       text.append(prefix).append(first + random.below(end - first)).append(' ');
       text.append(prefix).append(random.below(vertices)).append(' ');
       // A few lines of three whole numbers could be a key and two ids.
-      text.append(random.between(1, 9)).append(".0\n");
+      text.append(random.between(1, 9)).append(".5\n");
     }
     return bytes(text.toString());
   }
