@@ -37,6 +37,12 @@ A read was answered by its round's checkpoint, which proved that the values were
 Updates are turned away while the disks are known to be too few. One that has been applied when a disk refuses it is undone by ending the epoch. A fixed patience would undo an update on a slow disk for ever, so it doubles unless a write has failed.
 The first version answered reads only after such an undoing. With a full disk and no update at all, the read's own checkpoint stuck, and nothing ended it.
 
+## Published tables
+
+At first only serving jobs had a stand-in, so a table that was published beside a lost worker was confirmed on two disks, though a controller had room.
+Its top-up now asks the controllers too. After the first failure it does without them, since a batch job must end. Repair leaves the copy there until a third worker comes, or the lost one is drained.
+A copy in the background, after the confirmation, would not have delayed the job, but would have confirmed on two disks. The price is that such a table's files are written a second time.
+
 ## Evidence
 
 - `ThirdCopyTest`, with 40 random runs that end in the loss of two disks. With the number of copies still lowered by silence, 4 of those lost updates or stopped.

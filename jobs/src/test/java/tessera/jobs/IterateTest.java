@@ -184,7 +184,14 @@ class IterateTest {
     }
     tester.file("links", links.toString());
 
-    assertThat(run("--columns 0,1,2", state.toString(), "--send " + send, "--update x=received", "--rounds 2").lines())
+    assertThat(
+            run(
+                    "--columns 0,1,2",
+                    state.toString(),
+                    "--send " + send,
+                    "--update x=received",
+                    "--rounds 2")
+                .lines())
         .containsExactlyInAnyOrderElementsOf(expected);
   }
 

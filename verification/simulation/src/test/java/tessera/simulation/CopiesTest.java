@@ -29,6 +29,7 @@ import tessera.api.ServedTable;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
 import tessera.core.shuffle.ShuffleSettings;
+import tessera.core.store.Holders;
 import tessera.core.store.Manifest;
 import tessera.jobs.counters.Counters;
 import tessera.protocol.JobSpec;
@@ -96,6 +97,63 @@ public class CopiesTest {
     publish();
 
     assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
+  }
+
+  @Test
+  void tablePublishedBesideALostWorkerSurvivesTheLossOfBothOtherDisks() {
+    publishBesideALostWorker();
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
+    world.eventQueue().runFor(PATIENCE);
+
+    replaceDisks(worker(0), worker(1));
+    cluster.start(worker(2));
+    world.eventQueue().runFor(PATIENCE);
+
+    assertThat(status().saved())
+        .singleElement()
+        .returns(Optional.of(2), Status.Saved::survivesLostDisks);
+    assertThat(holdersOf("table-manifest-"))
+        .allMatch(holders -> holders.stream().noneMatch(Holders::isController));
+    assertThat(cluster.controllers().getFirst().disk().filesUnder(FILES)).isEmpty();
+  }
+
+  @Test
+  void drainOfTheLostWorkerTakesATableOffTheController() {
+    publishBesideALostWorker();
+
+    assertThat(ask(new Request.Drain("worker-2"))).isInstanceOf(Reply.Accepted.class);
+
+    await(() -> holdersOf("table-manifest-").stream().allMatch(holders -> holders.size() == 2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void publishingBesideALostWorkerDoesWithoutAControllerThatTakesNoCopy(boolean hangs) {
+    start(3, 0, 0);
+    if (hangs) {
+      cluster.controllers().getFirst().disk().health().stallUnder(FILES, FOR_GOOD);
+    } else {
+      leaveNoRoomOnTheController();
+    }
+    loseThirdWorker();
+
+    publish();
+
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 2);
+  }
+
+  private void publishBesideALostWorker() {
+    start(3, 0, 0);
+    loseThirdWorker();
+    publish();
+  }
+
+  /** A cluster remembers its workers only once it has had a job. */
+  private void loseThirdWorker() {
+    submit((_, _) -> _ -> {}, List.of(), "", 0);
+    await(() -> job.state() == JobState.DONE);
+    worker(2).cutPower();
+    world.eventQueue().runFor(40 * SECOND);
   }
 
   @Test

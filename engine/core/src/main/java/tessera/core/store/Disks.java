@@ -17,7 +17,7 @@ record Disks(Map<String, Disk> byHolder, int replicationFactor, int recentWorker
   /** Whose disk it is. */
   enum Kind {
     WORKER,
-    /** It takes copies of a serving job's new files, while too few workers can. */
+    /** It takes copies of a serving job's or a result's new files, while too few workers can. */
     CONTROLLER
   }
 

@@ -14,7 +14,7 @@ import tessera.protocol.Message.Heartbeat;
 
 /**
  * The live processes whose disks hold saved files: the workers, and the controllers, which stand in
- * while too few workers can take a serving job's new files. Runs on the event loop.
+ * while too few workers can take a serving job's new files, or a result's. Runs on the event loop.
  */
 public final class Holders {
   /** No worker's name has a colon. */

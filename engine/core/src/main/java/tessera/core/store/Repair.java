@@ -313,7 +313,7 @@ final class Repair {
     private boolean hasWrongStandIns(SavedFile file) {
       boolean isOnController = file.holders().stream().anyMatch(Holders::isController);
       if (safety.standInsNeeded() == 0) {
-        return isOnController;
+        return isOnController && !safety.isResultShortOfWorkers();
       }
       int copies = isOnController ? census.of(file).readable() : census.of(file).notBad();
       return copies < safety.needed() && safety.hasEnoughDisks();

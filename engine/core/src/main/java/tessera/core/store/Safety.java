@@ -29,7 +29,7 @@ public final class Safety {
     RECOMPUTABLE,
     /**
      * A published table, a kept graph or a restored backup. It waits for a worker that is away, but
-     * not for one that stays away, since a batch job must end.
+     * not for one that stays away, since a batch job must end. See {@link #standInsOffered}.
      */
     RESULT,
     /** A serving job's tables. They wait for their copies however long that takes. */
@@ -105,6 +105,23 @@ public final class Safety {
   /** How many copies of a new file must go to controllers, for want of workers. */
   int standInsNeeded() {
     return data.content == Content.UPDATES ? Math.max(0, required - workers) : 0;
+  }
+
+  /**
+   * How many controllers are asked for a copy of a result's new file, in place of lost workers.
+   * Unlike updates, it does without those that cannot take one.
+   */
+  int standInsOffered() {
+    return isResultShortOfWorkers() && needed() <= workers
+        ? Math.min(disks.standIns(), disks.replicationFactor() - workers)
+        : 0;
+  }
+
+  /** Whether it is a result that only disks hold, and silence has left too few workers for it. */
+  boolean isResultShortOfWorkers() {
+    return data.content == Content.RESULT
+        && data.stored == Stored.NO_STORE
+        && workers < disks.replicationFactor();
   }
 
   /** Even after a drain, a file has a copy on each of its job's workers. */

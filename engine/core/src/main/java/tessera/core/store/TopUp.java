@@ -34,6 +34,7 @@ public final class TopUp {
   private final long begunTick;
   private String problem = "";
   private boolean lacksDisks;
+  private boolean asksControllers;
 
   /**
    * The caller keeps the manifest's files from being deleted, and the result's before it closes.
@@ -49,17 +50,28 @@ public final class TopUp {
     begunTick = store.clock.now();
   }
 
+  /** Has it try {@link Safety#standInsOffered} too, until any copy fails. */
+  public void askControllers() {
+    asksControllers = true;
+  }
+
   /**
    * Goes on copying. Returns the replacements for the files that need one, once all are durable.
    */
   public Optional<List<Manifest.Relocation>> advance() {
     Census census = dataset.census();
     Safety safety = census.safety;
+    int offered = asksControllers ? safety.standInsOffered() : 0;
+    int wanted = safety.needed() + offered;
     for (SavedFile file : files) {
-      if (!census.mayRecord(file) || needsRescue(census.of(file), safety)) {
+      if (!census.mayRecord(file)
+          || needsRescue(census.of(file), safety)
+          || (offered > 0 && census.of(file).readable() < wanted)) {
         Copy copy = copies.computeIfAbsent(file, this::newCopy);
-        List<Member> candidates = copy.withStandIns(store.staying(), safety.standInsNeeded());
-        copy.advance(candidates, safety.needed(), safety::mayWriteTo);
+        copy.advance(
+            copy.withStandIns(store.staying(), safety.standInsNeeded() + offered),
+            wanted,
+            targets -> targets.size() >= wanted && safety.mayWriteTo(targets));
       } else if (copies.containsKey(file)) {
         copies.remove(file).abandon();
       }
@@ -132,6 +144,7 @@ public final class TopUp {
 
   private void copyChanged(Copy copy) {
     problem = copy.problem().isEmpty() ? problem : copy.problem();
+    asksControllers &= problem.isEmpty();
     if (copy.isWaiting()) {
       lacksDisks |=
           copy.failedWrites() >= WRITE_ATTEMPTS

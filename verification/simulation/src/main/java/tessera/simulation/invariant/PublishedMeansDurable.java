@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import tessera.core.store.Holders;
 import tessera.core.store.Manifest;
 import tessera.protocol.Member;
 import tessera.protocol.Since;
@@ -84,6 +85,7 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
         .mapToLong(
             file ->
                 placesOf(manifest, file).stream()
+                    .filter(place -> !Holders.isController(place.holder()))
                     .filter(place -> copies.exists(place, requireNonNull(live.get(file.name()))))
                     .count())
         .min()

@@ -213,7 +213,11 @@ final class EpochPublishedTables {
           copyToStore(dataset, safe, basis, barrier.scope, () -> done.accept(safe));
         };
     pin(dataset, manifest);
-    writing = Optional.of(new Writing(dataset.topUp(manifest), barrier.scope, copied));
+    TopUp topUp = dataset.topUp(manifest);
+    if (metadata.spec().store().isEmpty()) {
+      topUp.askControllers();
+    }
+    writing = Optional.of(new Writing(topUp, barrier.scope, copied));
     tick();
   }
 
