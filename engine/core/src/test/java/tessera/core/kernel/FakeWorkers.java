@@ -66,6 +66,9 @@ final class FakeWorkers {
   int writingRound;
   boolean numbered = true;
 
+  /** If not, a thread is drawn for each item, and one may get them all. */
+  boolean threadsTakeTurns;
+
   /** The one that the next epoch starts from. */
   long checkpoint;
 
@@ -202,7 +205,7 @@ final class FakeWorkers {
     @Override
     public void forEach(int items, Work work) throws IOException {
       for (int item = 0; item < items; item++) {
-        work.run(new FakeThread(random.nextInt(THREADS)), item);
+        work.run(new FakeThread(threadsTakeTurns ? item % THREADS : random.nextInt(THREADS)), item);
       }
     }
   }

@@ -278,6 +278,7 @@ class ManyWritesTest {
   @Test
   void keysThatAllThreadsUpdateLeaveEachWorkerOnce() {
     var roomy = new FakeWorkers(2, 4L << 30, this::declare);
+    roomy.threadsTakeTurns = true;
     int keys = 45_000;
     for (int round = 1; round <= 2; round++) {
       roomy.round(
