@@ -271,11 +271,15 @@ class EarlierInputTest {
   @ValueSource(strings = {"worker", "everything"})
   void conversionThatAFaultInterruptsIsRepeated(String lost) {
     int interrupted = 0;
-    for (int millis = 0; millis <= 400; millis += 8) {
+    boolean saved = false;
+    // The faults go on until one has come after the conversion, however long that takes.
+    for (int millis = 0; millis <= 400 || !saved; millis += 8) {
+      assertThat(millis).as("the conversion ends").isLessThan(1000);
       Release old = open(FORMAT_8, "changed-text");
       old.restore();
       old.world.eventQueue().runFor(millis * (SECOND / 1000));
-      interrupted += old.isSaved() ? 0 : 1;
+      saved = old.isSaved();
+      interrupted += saved ? 0 : 1;
       if (lost.equals("worker")) {
         old.cluster.workers().getFirst().kill();
         old.cluster.workers().getFirst().disk().erase();
@@ -286,7 +290,7 @@ class EarlierInputTest {
       old.requireConverted();
       opened.removeLast().close();
     }
-    assertThat(interrupted).isBetween(3, 50);
+    assertThat(interrupted).isGreaterThanOrEqualTo(3);
   }
 
   @ParameterizedTest
