@@ -23,6 +23,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [A graph's load as an external sort](decisions/sorted-rows.md) | 500M links load in 1,500 MiB. It used 30 to 40% more processor time than the load in memory | 2,213 | Never, while edges may exceed the heap |
 | [The edge layout, in files](decisions/layout-in-files.md) | A round is about 6 times as fast as with plain updates ([costs](../docs/costs.md)). 500M links in 1,500 MiB take 1.2 times as long as with ample memory | 2,959 | Plain updates come within 5% of it |
 | [Rounds that leave out pages without links](decisions/layout-in-files.md) | 8 to 18% of PageRank on `crawl` | Not counted | Real crawls gain under 5% |
+| [Sorted runs](decisions/sorted-runs.md) | 60M sums finish with `--memory 600m`, where they needed 2500m | 1,358 | Never, while tables may exceed the heap |
 | [The load as tasks](decisions/load-as-tasks.md) | A death at 70% of a load costs 1.13 to 1.21 times a run without faults, in single runs on a busy machine. Jobs on numbers take 3 to 10% longer | Not counted | Never: a load must end while machines fail |
 | [Text ids in buckets](decisions/names-in-buckets.md) | URLs need not fit in memory, and no fault restarts their load | Not counted | Inputs arrive numbered |
 | [Saved graphs and changes](decisions/saved-graphs.md) | The next night loads in 23% of the time at 400M links a machine | 542 | No graph is read twice |

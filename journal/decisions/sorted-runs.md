@@ -38,7 +38,26 @@ The gain in time was not measured by itself. A frontier still visits all its URL
 
 ## Figures
 
-@FIGURES@
+Single runs on three cores of a very busy machine, with four workers and the page cache's help.
+
+| 60M sums, `--memory` | Before | Now |
+|---|--:|--:|
+| 2500m | 26.4 s | 25.9 s with a limit that it stayed under; 34.2 s with the final limit, which it passes in its second round |
+| 1200m | Not run | 39.5 s |
+| 600m | Fails | 38.2 s |
+| 400m | Not run | 40.3 s |
+
+| A frontier with `--memory 700m`, filled to | New URLs a second | Written for each, in all |
+|---|--:|--:|
+| 4M | 47,000 | 741 B |
+| 8M | 60,000 | 1,642 B |
+| 12M | 60,000 | 1,839 B |
+| 16M | 56,000 | 1,818 B |
+
+At 16M URLs its tables took 577 MB of heap, and everything else 589 MB. A worker was then killed and its disk erased. Clients waited up to 7.8 s, and none of the URLs that were read back was lost.
+Before, the bytes for a URL grew from 680 at 4M to 2,350 at 32M. They are now level so far, but not near the 1,000 that were wanted: a URL is saved three times in the log, and written four times in each run that it joins.
+
+A filter takes 1.25 bytes a key, and the index at most half a byte while entries are small. `SpillTest` holds 600,000 URLs to 2 bytes each beyond the limit.
 
 ## What went wrong
 
