@@ -1,5 +1,11 @@
 package tessera.simulation;
 
+import tessera.protocol.JobSpec;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.cluster.ClusterShape;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.Latencies;
+import tessera.testkit.world.World;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
@@ -133,8 +139,29 @@ class MovesTest {
     assertThat(ranTasks).isFalse();
   }
 
-  @Test
-  void nothingMovesOnAnEvenCluster() {
+  @ParameterizedTest
+  @CsvSource({"1, 0", "2, 1"})
+  void loadRelievesAnOwnerThatItAwaitsOnlyIfThatIsShortOfProcessorTime(int slowness, int moves) {
+    Latencies usual = Latencies.USUAL;
+    Latencies longTasks =
+        new Latencies(usual.loop(), SECOND / 2, usual.kernel(), usual.network(), usual.disk(), usual.metadata());
+    rounds = 3;
+    try (World world = new World(new SeededRandom(1), longTasks)) {
+      Cluster slow = new Cluster(world, ClusterShape.plain(12));
+      links().forEach(world.shared()::put);
+      slow.offer("job", PageRank::new);
+      slow.workers().get(5).setSlowness(slowness);
+      List<String> options = List.of("--input=links", "--iterations=" + rounds, "--output=" + SingleJobRun.OUTPUT);
+      JobSpec spec = new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 12, 5, "", 96, 0);
+      Ending ending = SingleJobRun.runToEnd(world, new Submission(slow, spec)).requireDone();
+
+      assertThat(figures(ending, "moved", "workers")).hasSize(moves).allMatch(each -> each == 12);
+      assertThat(figures(ending, "moved", "from_round")).allMatch(round -> round <= 1);
+      assertThat(Lines.ofParts(ending.files())).isEqualTo(Lines.ofParts(run(Work.NUMBERS, Change.NONE, _ -> {}).files()));
+    }
+  }
+
+  @Test void nothingMovesOnAnEvenCluster() {
     rounds = 200;
     for (seed = 1; seed <= 3; seed++) {
       assertThat(figures(run(Work.LEDGER, Change.NONE), "moved", "workers")).isEmpty();

@@ -172,8 +172,8 @@ final class Balancer {
    */
   Verdict verdictOn(Owners aim, boolean stillPreparing, double checkpointSeconds) {
     disturbedWindow = stillPreparing ? times.count() + 1 : disturbedWindow;
-    if (times.windows().size() < 2) {
-      return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
+    if (times.windows().isEmpty()) {
+return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
     }
     Forecast now = forecast(Assignment.survivingOwners(aim, members), members, checkpointSeconds);
     double round = roundTime(ownersAmong(members), members);
@@ -272,8 +272,11 @@ final class Balancer {
     double[] busy = model.times(before);
     double round = model.roundTime(before);
     double usualRound = median(Arrays.stream(busy).filter(each -> each > 0));
-    double preparingRounds = experience.preparableSeconds() / usualRound;
-    double pausingRounds = Math.max(ADOPTION_ROUNDS, experience.unpreparableSeconds() / usualRound);
+    // A serving job's input is in its checkpoints, which only the next epoch reads.
+    double preparable = metadata.job().serves() ? 0 : experience.preparableSeconds();
+    double rest = experience.preparableSeconds() - preparable + experience.unpreparableSeconds();
+    double preparingRounds = preparable / usualRound;
+    double pausingRounds = Math.max(ADOPTION_ROUNDS, rest / usualRound);
     double givingRounds = metadata.spec().store().isEmpty() ? GIVING_COST * preparingRounds : 0;
     double meanSize = Arrays.stream(sizes).sum() / sizes.length;
     double[] loaded = model.loaded(after);

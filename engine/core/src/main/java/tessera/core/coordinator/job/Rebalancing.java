@@ -540,8 +540,7 @@ final class Rebalancing {
    */
   private Optional<PendingMove> relieveLateOwners() {
     if (metadata.inputs.get().isPresent()
-        || !next.experience.isPreparable()
-        || next.isTight()
+        || !next.experience.haveOwnersBegun() || next.isTight()
         || calledOff
         || !hasInputToFetch()) {
       return Optional.empty();
