@@ -1,11 +1,5 @@
 package tessera.simulation;
 
-import tessera.protocol.JobSpec;
-import tessera.testkit.cluster.Submission;
-import tessera.testkit.cluster.ClusterShape;
-import tessera.testkit.world.SeededRandom;
-import tessera.testkit.world.Latencies;
-import tessera.testkit.world.World;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
@@ -35,15 +29,21 @@ import tessera.jobs.pagerank.PageRank;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event;
 import tessera.protocol.Frames;
+import tessera.protocol.JobSpec;
 import tessera.protocol.Message;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.Interception;
 import tessera.testkit.cluster.Lines;
 import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.cluster.SingleJobRun.Ending;
+import tessera.testkit.cluster.Submission;
+import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
+import tessera.testkit.world.World;
 
 /** Partitions move to newcomers, off leaving workers and off slow ones, when that pays. */
 class MovesTest {
@@ -144,24 +144,34 @@ class MovesTest {
   void loadRelievesAnOwnerThatItAwaitsOnlyIfThatIsShortOfProcessorTime(int slowness, int moves) {
     Latencies usual = Latencies.USUAL;
     Latencies longTasks =
-        new Latencies(usual.loop(), SECOND / 2, usual.kernel(), usual.network(), usual.disk(), usual.metadata());
+        new Latencies(
+            usual.loop(),
+            SECOND / 2,
+            usual.kernel(),
+            usual.network(),
+            usual.disk(),
+            usual.metadata());
     rounds = 3;
     try (World world = new World(new SeededRandom(1), longTasks)) {
       Cluster slow = new Cluster(world, ClusterShape.plain(12));
       links().forEach(world.shared()::put);
       slow.offer("job", PageRank::new);
       slow.workers().get(5).setSlowness(slowness);
-      List<String> options = List.of("--input=links", "--iterations=" + rounds, "--output=" + SingleJobRun.OUTPUT);
-      JobSpec spec = new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 12, 5, "", 96, 0);
+      List<String> options =
+          List.of("--input=links", "--iterations=" + rounds, "--output=" + SingleJobRun.OUTPUT);
+      JobSpec spec =
+          new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 12, 5, "", 96, 0);
       Ending ending = SingleJobRun.runToEnd(world, new Submission(slow, spec)).requireDone();
 
       assertThat(figures(ending, "moved", "workers")).hasSize(moves).allMatch(each -> each == 12);
       assertThat(figures(ending, "moved", "from_round")).allMatch(round -> round <= 1);
-      assertThat(Lines.ofParts(ending.files())).isEqualTo(Lines.ofParts(run(Work.NUMBERS, Change.NONE, _ -> {}).files()));
+      assertThat(Lines.ofParts(ending.files()))
+          .isEqualTo(Lines.ofParts(run(Work.NUMBERS, Change.NONE, _ -> {}).files()));
     }
   }
 
-  @Test void nothingMovesOnAnEvenCluster() {
+  @Test
+  void nothingMovesOnAnEvenCluster() {
     rounds = 200;
     for (seed = 1; seed <= 3; seed++) {
       assertThat(figures(run(Work.LEDGER, Change.NONE), "moved", "workers")).isEmpty();

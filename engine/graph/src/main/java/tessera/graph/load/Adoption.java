@@ -84,6 +84,8 @@ final class Adoption {
         stock.results.stream()
             .filter(each -> share.test(each.task()))
             .filter(isPartition.negate())
+            // In a load a giver holds far more than it has time to send.
+            .filter(each -> handover.loaded() || each.stored().isEmpty())
             .filter(
                 each ->
                     handover.loaded()

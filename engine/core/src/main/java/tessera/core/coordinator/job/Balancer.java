@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,9 @@ final class Balancer {
 
   /** What any new epoch costs. */
   private static final double EPOCH_SECONDS = 0.3;
+
+  /** The same on a wide cluster, where each of its dozen steps takes a while. */
+  private static final double EPOCH_SECONDS_PER_WORKER = 0.02;
 
   /** The least that taking up a partition adds to the pause, in rounds over it. */
   private static final double ADOPTION_ROUNDS = 2;
@@ -124,10 +128,11 @@ final class Balancer {
     judgedWindows = times.count();
     List<RoundTimes.Window> windows = times.windows();
     int[] before = ownersAmong(workers);
-    boolean anyIdle = Arrays.stream(before).distinct().count() < workers.size();
     double round = roundTime(before, workers);
-    boolean early = windows.size() < RoundTimes.WINDOWS && !anyIdle;
-    double least = (early ? LEAST_EARLY_GAIN : LEAST_GAIN) * round;
+    double least =
+        hasUntried(workers)
+            ? LEAST_GAIN / 2 * round
+            : (windows.size() < RoundTimes.WINDOWS ? LEAST_EARLY_GAIN : LEAST_GAIN) * round;
     List<Forecast> gaining =
         plans(before, workers, tableShare).stream()
             .map(after -> forecast(after, workers, checkpointSeconds))
@@ -173,7 +178,7 @@ final class Balancer {
   Verdict verdictOn(Owners aim, boolean stillPreparing, double checkpointSeconds) {
     disturbedWindow = stillPreparing ? times.count() + 1 : disturbedWindow;
     if (times.windows().isEmpty()) {
-return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
+      return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
     }
     Forecast now = forecast(Assignment.survivingOwners(aim, members), members, checkpointSeconds);
     double round = roundTime(ownersAmong(members), members);
@@ -209,6 +214,14 @@ return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
     int[] counts = new int[members.size()];
     Arrays.stream(owners).forEach(owner -> counts[owner]++);
     return counts;
+  }
+
+  /** Whether one is idle, and not for being slow. What it would add is no effect of noise. */
+  private boolean hasUntried(List<Member> workers) {
+    double[] loads = Balance.loads(ownersAmong(workers), times.inputSizes(), workers.size());
+    return IntStream.range(0, loads.length)
+        .anyMatch(
+            each -> loads[each] == 0 && experience.speeds.slownessOf(workers.get(each)).isEmpty());
   }
 
   private int[] ownersAmong(List<Member> workers) {
@@ -258,14 +271,13 @@ return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
   private Forecast forecast(int[] after, List<Member> workers, double checkpointSeconds) {
     int[] before = ownersAmong(workers);
     boolean laidOut = experience.laysOut();
-    double gain =
+    DoubleStream gains =
         times.windows().stream()
             .mapToDouble(
                 each ->
                     each.roundTime(before, before, workers, laidOut)
-                        - each.roundTime(before, after, workers, laidOut))
-            .min()
-            .orElseThrow();
+                        - each.roundTime(before, after, workers, laidOut));
+    double gain = hasUntried(workers) ? median(gains) : gains.min().orElseThrow();
     double[] sizes = times.sizes();
     double[] paces = times.pacesOf(workers);
     Balance model = new Balance(before, sizes, paces, laidOut);
@@ -295,7 +307,8 @@ return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
     }
     // Newcomers join by an epoch of their own, before they can prepare.
     int epochs = laidOut && workers.size() > members.size() ? 2 : 1;
-    double pause = epochs * (EPOCH_SECONDS + checkpointSeconds) + adopting;
+    double epoch = Math.max(EPOCH_SECONDS, EPOCH_SECONDS_PER_WORKER * workers.size());
+    double pause = epochs * (epoch + checkpointSeconds) + adopting;
     return new Forecast(
         after,
         gain,

@@ -3,6 +3,7 @@ package tessera.core.coordinator.job;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -56,6 +57,9 @@ final class Rebalancing {
 
   /** The same, as a part of its grace. */
   private static final double PREPARATION_OF_GRACE = 0.4;
+
+  /** A first load needs no checkpoint, and reads again whatever has not been handed over. */
+  private static final double LOAD_PREPARATION_OF_GRACE = 0.8;
 
   private static final String UNEVEN = "its workers were unevenly loaded";
 
@@ -143,7 +147,12 @@ final class Rebalancing {
     if (!loadsAll) {
       next.experience.reloaded(setUpTicks);
     }
-    if (preparation != null && preparation.isForBalance()) {
+    if (preparation != null && !preparation.isForBalance() && loadsAll) {
+      // There is now a checkpoint to save, for which the leavers need some of their time.
+      preparation =
+          new Preparation(
+              preparation.cause, preparation.leaving, (now + preparation.untilTick) / 2);
+    } else if (preparation != null && preparation.isForBalance()) {
       // The load has only fetched for it.
       if (mayCheckpoint) {
         prepare(next.aim().orElseThrow(), List.of());
@@ -444,11 +453,18 @@ final class Rebalancing {
     if (earlier != null && earlier.leaving.equals(leaving)) {
       return;
     }
-    long ticks =
+    OptionalLong grace =
         leaving.stream()
             .flatMap(each -> ledger.graceTicksOf(each).stream())
-            .mapToLong(grace -> (long) (PREPARATION_OF_GRACE * grace))
-            .reduce(LEAVING_PREPARATION_TICKS, Math::min);
+            .mapToLong(each -> each)
+            .min();
+    long ticks = LEAVING_PREPARATION_TICKS;
+    if (grace.isPresent()) {
+      ticks =
+          metadata.inputs.get().isEmpty()
+              ? (long) (LOAD_PREPARATION_OF_GRACE * grace.getAsLong())
+              : Math.min(ticks, (long) (PREPARATION_OF_GRACE * grace.getAsLong()));
+    }
     long untilTick = Math.min(now + ticks, earlier == null ? Long.MAX_VALUE : earlier.untilTick);
 
     preparation = new Preparation(cause, leaving, untilTick);
@@ -540,7 +556,8 @@ final class Rebalancing {
    */
   private Optional<PendingMove> relieveLateOwners() {
     if (metadata.inputs.get().isPresent()
-        || !next.experience.haveOwnersBegun() || next.isTight()
+        || !next.experience.haveOwnersBegun()
+        || next.isTight()
         || calledOff
         || !hasInputToFetch()) {
       return Optional.empty();
