@@ -30,9 +30,24 @@ In the simulator, seeds from 47,000,000,000 run a kernel that is often slow, sta
 `OneRunOfAPartCounts` compares the stamps in the files with those in an aggregate and in tables. In 401 seeds, 1,356 borrowed parts counted and 341 were stale.
 
 
+## Measured
+
+`SLOW=0.2 bench/churn/width` lets two of 24 workers run for a fifth of the time, from the last round on. These are seconds for the output and any recovery in it, with 84.6M URLs on a quiet machine, in turn. All outputs had one hash.
+
+| | efe77a3a | With lending and [pages](names-as-pages.md) |
+|---|---|---|
+| Even workers | 4.7, 5.4, 5.6 | 2.8, 2.5, 2.5 |
+| Two slow ones | 18.0, 12.9, 13.5 | 8.2, 6.9, 6.3 |
+| Parts lent then, of 384 | | 23, 15, 38 |
+
+Lending was not timed by itself. In all runs of the old build, and two of the new, the health checks also ended the epoch, to leave slow workers out. In the new build that took 3 to 4 s, and the run without it was the fastest.
+
+On 128 real workers of one core, in one run, 110 of 2,048 parts were lent, and one second run lost. Half of the workers had finished after 31.6 s, and the last after 34.4.
+
 ## What is left
 
 - **A recovery during the output still rebuilds the lost partitions' edges,** which the kernel never reads. Finished parts are kept, but the unwritten ones wait for that. Vertices are not saved, so a borrower cannot stand in for a dead owner.
 - The parts in flight are lost with their epoch, one on each thread.
 - A run that has lost ends at its next write, and the pass waits for that. A commit that hangs in the store holds the pass up.
 - A slow worker that keeps its partitions also holds their names, and they must cross its link once, whoever writes them. Lending then saves its processor, and little of its link.
+- The health checks do not know of lending, and may still end an epoch during an output that would have ended sooner without that.

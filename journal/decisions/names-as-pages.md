@@ -56,4 +56,50 @@ and the holder answers only while it waits too. So the worker that a round waits
 | Move buckets with their partitions | It would double the time until a slow worker is relieved |
 | Write the names to the store during the rounds, and append the ranks | Nobody knows yet what the kernel will write, and every epoch would lose its open files |
 
+## Measured
 
+`bench/churn/width` with 365M links, 84.6M URLs, 384 partitions and 10 rounds, on 24 workers of a quiet 32-core machine, in turn. All outputs had one hash.
+The new build has pages, ranges that follow names and [lending](lending-output.md), and that day's first changes to the load. It does not fetch names in the rounds.
+
+| | efe77a3a | Now |
+|---|---|---|
+| Output, seconds | 4.7, 5.4, 5.6 | 2.8, 2.5, 2.5 |
+| Sent in it, GB | 0.26, 1.96, 2.08 | 0.30, 0.28, 0.17 |
+| The merge's threads, seconds | 86, 82, 79 | 84, 80, 77 |
+| The merge wrote, bytes a link | 6.14 | 5.36 |
+
+Pages by themselves gain at least 1.7 times, by the first pair, in which both builds had their names at hand. What is left at this size is mostly compiling and the kernel's finding fresh pages.
+
+On 128 real workers of one core, with 3.3B URLs and 36 DataNodes, in single runs:
+
+| Build | Sent between workers | The pass | A worker was idle |
+|---|--:|--:|--:|
+| Pages and lending | 57.7 GB | 36.4 s | 23% |
+| With names near their owners, after several deaths, and with `--store` | 10.3 GB | 40.1 s | 41% |
+
+So the bytes went, but the time did not: the workers then waited for the DataNodes. With as many of those as workers, the links are expected to be the limit. That has not been measured.
+
+Other uses of the dictionary, with pages alone: 2.7M URLs on four cores of a very busy machine, in turn. These are seconds, and runs of one build differ by half.
+
+| | efe77a3a | Pages |
+|---|---|---|
+| Writing ranks as text | 1.46, 1.14, 1.04 | 1.08, 0.87, 0.77 |
+| All passes of `--start`, which looks every name up | 4.2, 4.4, 3.9 | 4.9, 4.5, 3.7 |
+| Writing walks, whose ids are scattered | 2.53, 1.99, 1.50 | 2.48, 2.34, 2.48 |
+
+Walks may be a quarter slower. A lookup now unpacks all of a block's lengths, which shows where blocks are not compressed, as on one machine. Unpacking them only up to the wanted name would halve that.
+
+## The last checkpoint, and the commit
+
+**The checkpoint of round 30 must be about 39 GB, if it is to be taken.** Earlier rounds leave out the pages without links, which are 72% of all. The last has every page's sum, in 3.3 bytes.
+That is less than zstd makes of the ranks: for `sites`, 4.6 bytes against 6.4. Only 16% of its ranks repeat within a partition, so a dictionary of values could save no more than that.
+
+| Option, all by calculation | Saves at the target | Costs |
+|---|---|---|
+| No checkpoint of the last round | 0.45 GB a worker, or 4.5 s | Five rounds for a fault during the output, which the target's faults bring in about four runs of ten. And receipts, which are named by that checkpoint |
+| Save round 29 in its place, and name receipts by a hash of the values | 3 s | The last round again, which is three times as dear as the others. A second way to name receipts |
+| Keep it (chosen) | | |
+
+Neither would gain 1% of the job, and `--checkpoint-every 5` asks for that round.
+
+**The commit is not worth changing.** With 2,048 parts on a local HDFS and an overloaded machine, 1.3 s passed from the end of the pass to the end of the job. The renames already run side by side.

@@ -1,6 +1,7 @@
 # The output as tasks
 
 Date: 2027-01-08. Status: standing.
+A slow worker's parts are [now lent to others](lending-output.md).
 
 **The problem.** On 16 machines, one death at the end of an output of 34 s cost 59 s. Survivors kept their parts, but only by running every kernel again and comparing its lines,
 which meant spelling out 1.5B URLs and holding them on the local disk. The dead worker's parts were written again.
