@@ -33,6 +33,7 @@ On 128 one-core VMs with 38.4B links (1e7c290fd, a single run), 19 of the 25 rou
 Processor time that the network takes now falls within that work, so this shows that nothing is left after it, and not how much was saved.
 
 **This order had lost twice.** b90a9d45 removed it, as 5 to 10% slower on four workers of one machine, and [a second attempt](overlap-in-rounds.md) did not land. The first had no link to hide.
+With 80M `crawl` links on two workers of one busy machine, the median round now took 46, 47 and 45 ms, against 48, 48 and 36 in the old order, in turn. It has not been timed again on 16 quiet cores, where it may still lose.
 
 ## What is left
 
