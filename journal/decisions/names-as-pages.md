@@ -74,10 +74,11 @@ On 128 real workers of one core, with 3.3B URLs and 36 DataNodes, in single runs
 
 | Build | Sent between workers | The pass | A worker was idle |
 |---|--:|--:|--:|
+| efe77a3a | | About 60 s | |
 | Pages and lending | 57.7 GB | 36.4 s | 23% |
 | With names near their owners, after several deaths, and with `--store` | 10.3 GB | 40.1 s | 41% |
 
-So the bytes went, but the time did not: the workers then waited for the DataNodes. With as many of those as workers, the links are expected to be the limit. That has not been measured.
+Names near their owners took the bytes away, but gained no time here: the workers then waited for the DataNodes. With as many of those as workers, the links are expected to be the limit. That has not been measured.
 
 Other uses of the dictionary, with pages alone: 2.7M URLs on four cores of a very busy machine, in turn. These are seconds, and runs of one build differ by half.
 
