@@ -26,6 +26,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [Sorted runs](decisions/sorted-runs.md) | 60M sums finish with `--memory 600m`, where they needed 2500m | 1,358 | Never, while tables may exceed the heap |
 | [The load as tasks](decisions/load-as-tasks.md) | A death at 70% of a load costs 1.13 to 1.21 times a run without faults, in single runs on a busy machine. Jobs on numbers take 3 to 10% longer | Not counted | Never: a load must end while machines fail |
 | [Text ids in buckets](decisions/names-in-buckets.md) | URLs need not fit in memory, and no fault restarts their load | Not counted | Inputs arrive numbered |
+| [Rows in large pieces](decisions/rows-in-large-pieces.md) | Building partitions on 128 machines takes 24 s against 88, in single runs on different machines. On one machine a load gains 3% | Not counted | Runs times partitions stay small |
 | [Saved graphs and changes](decisions/saved-graphs.md) | The next night loads in 23% of the time at 400M links a machine | 542 | No graph is read twice |
 | [A parser for lines of plain numbers](decisions/text-parser.md) | 17 ns a link against 27 | 214 | Parsing is under 5% of a job |
 | [Parquet written by column](decisions/parquet-output.md) | 7.3 bytes a line against 12.0; 1.6 s against 3.5 | 158 | The library's own writer is as fast |

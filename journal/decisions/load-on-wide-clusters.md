@@ -1,6 +1,6 @@
 # The load on wide clusters, and what is left of its cost
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing. Fetching ahead has [since been changed](rows-in-large-pieces.md).
 
 **The problem.** [On 144 one-core machines](../measurements/beyond-128-workers.md), some of them five times as slow as the rest, URLs loaded in 185 s against 156 for 05501d78.
 The machines' own counters showed why. In an earlier run, numbering rows sent only 56 MB a worker, yet took 43 s, and 22 processor seconds of the mean worker, most of them outside its tasks.
