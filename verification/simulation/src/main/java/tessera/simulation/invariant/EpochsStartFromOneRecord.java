@@ -66,10 +66,11 @@ public final class EpochsStartFromOneRecord extends Invariant implements Observe
       startsOf(job).losses.add(event.serial());
       checkLosses(job);
     }
-    var epoch = startsOf(job).checkpoints.lowerEntry(event.serial());
-    if (event.get("from_round").isPresent() && epoch != null) {
+    if (event.get("from_round").isPresent()) {
       long round = Long.parseLong(event.get("from_round").get());
-      long ofTables = roundOfCheckpoint.getOrDefault(epoch.getValue(), -1L);
+      long epoch = Long.parseLong(event.get("epoch").orElseThrow());
+      long checkpoint = startsOf(job).checkpoints.getOrDefault(epoch, -1L);
+      long ofTables = roundOfCheckpoint.getOrDefault(checkpoint, -1L);
       if (round != ofTables) {
         broken("%s went on from round %d with the tables of round %d", job, round, ofTables);
       }

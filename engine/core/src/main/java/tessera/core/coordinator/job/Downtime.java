@@ -105,8 +105,9 @@ final class Downtime {
 
   /**
    * Rounds can run again. A fault is reported by {@link #reportRecovery}, and a move after that.
+   * Either may be reported under a later epoch, so the event names this one.
    */
-  void ended(String slowestWorker) {
+  void ended(long epoch, String slowestWorker) {
     long leaderless = interruption == null ? 0 : countTimeWithoutALeader();
     metadata.events.forgetOutages();
     if (interruption != null) {
@@ -117,6 +118,7 @@ final class Downtime {
       fields.add(Field.seconds("seconds", nanos));
       fields.add(Field.of("cause", interruption.cause));
       fields.add(Field.of("workers", metadata.owners.get().orElseThrow().members().size()));
+      fields.add(Field.of("epoch", epoch));
       if (interruption.fault) {
         reportRecovery();
         fields.add(Field.of("repeated_rounds", Math.max(0, roundReached() - round)));

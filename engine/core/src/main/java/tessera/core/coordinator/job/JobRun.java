@@ -346,7 +346,7 @@ public final class JobRun implements Launcher.Listener {
       }
       reportedBad.clear();
       attempts.epochRestored();
-      downtime.ended(slowestWorker);
+      downtime.ended(epoch().orElseThrow().barrier.epoch, slowestWorker);
       reportRecoveryOnceAnswering();
       readiness.resetTimeout();
       state = JobState.RUNNING;
