@@ -1,4 +1,4 @@
-"""Generates an input on all workers. Each writes adjacent parts, and then one that a slower worker has not begun."""
+"""Generates an input on all workers. Each writes adjacent parts, and then some that slower workers have not begun."""
 import subprocess
 import time
 
@@ -43,10 +43,11 @@ def write_share(machine, remote, case):
     each, own, workers = parts_each(machine, case), machine.workers.index(machine.host), len(machine.workers)
     for part in range(own * each, (own + 1) * each):
         write(part)
-    # Only one, since a part's first copy is on its writer's disk.
     for place in reversed(range(1, each)):
-        if any(write((own + step) % workers * each + place) for step in range(1, workers)):
-            return
+        for step in range(1, workers):
+            # Only one, if a part's first copy is on its writer's disk.
+            if write((own + step) % workers * each + place) and not machine.stores:
+                return
 
 
 def oversee(machine, points, case, absent):
