@@ -27,6 +27,7 @@ But a spare also adds sets of three disks that destroy a checkpoint, which matte
 |---|--:|--:|--:|--:|
 | 8 workers of 4 cores, 34 MB each, links of 100 MB/s, before the second and third changes | 0.42 s | 0.70 to 1.11, and the first 1.3 to 1.4 | 0.28 to 0.33 | 0.32 to 0.37 |
 | 128 one-core VMs, 25 MB each, a single run of 1e7c290fd | Not known | 1.4 to 3.1 | 1.1 to 1.9 | 1.3 to 1.9 |
+| The same VMs, efe77a3a | Not known | 1.2 to 2.8 | About 2.3 | 1.6 |
 
 On those VMs no machine was last twice in five checkpoints. With `--store` and faults, rounds 22 to 29 took 1.1 to 1.5 s, against 1.3 to 1.8 without either.
 

@@ -29,8 +29,16 @@ One run of efe77a3a was cut off at 120 s, while its host took a quarter of the p
 | efe77a3a | 0.40, 0.39 |
 | With this | 0.36, 0.32, 0.37 |
 
-On 128 one-core VMs with 38.4B links (1e7c290fd, a single run), 19 of the 25 rounds that followed no checkpoint ended within 0.05 s of their slowest worker's own work. The earlier build did not run there.
-Processor time that the network takes now falls within that work, so this shows that nothing is left after it, and not how much was saved.
+**On 128 one-core VMs it gained nothing.** These are single runs with 38.4B links, on the same machines, and the builds differ in other ways too.
+
+| Seconds | efe77a3a | 1e7c290fd |
+|---|--:|--:|
+| All 30 rounds | 64.3 | 65.5 |
+| The median round that follows no checkpoint | 1.59 | 1.68 |
+| Of that, beyond its slowest worker's own work | 0.18 | 0.03 |
+| The median round after a checkpoint | 3.90 | 2.89 |
+
+With one core the network is processor time, which has only moved into that work. Whether four cores can hide it is for a run at the target to show.
 
 **This order had lost twice.** b90a9d45 removed it, as 5 to 10% slower on four workers of one machine, and [a second attempt](overlap-in-rounds.md) did not land. The first had no link to hide.
 With 80M `crawl` links on two workers of one busy machine, the median round now took 46, 47 and 45 ms, against 48, 48 and 36 in the old order, in turn. It has not been timed again on 16 quiet cores, where it may still lose.
