@@ -56,3 +56,27 @@ A model of 128 workers, whose speeds ranged from 0.3 to 1.46 as at the target, g
 | A backup as soon as its own worker's pace shows a task to be late, by any idle thread | 8.2 | 12.0 | 7.0 |
 | **And six more thieves, up to 55 workers away** | 4.9 | 5.2 | 6.0 |
 | Any worker may steal | 4.5 | 4.7 | 5.9 |
+
+## Results
+
+`bench/churn/width` with `WORKERS=8 THREADS=4 MBITS=600 MEMORY=3g SLICES=256 FILES=1024 PARTITIONS=256 ROUNDS=2`: 547M links on one machine of 32 cores, in turn, three times each. The input is local, so it does not share the link. All ranks had the same bits.
+
+| | efe77a3a | 452bb756 without forwarding | 452bb756 | Floor |
+|---|---|---|---|---|
+| Pilot, seconds | | | 0.5, 0.5, 0.5 | |
+| Scan | 9.2, 6.8, 6.5 | 7.3, 6.9, 6.6 | 8.1, 7.6, 7.7 | 2.8, at 165 ns a link; 5.7 for the link if all is forwarded |
+| Merge | 9.8, 8.5, 8.2 | 8.4, 8.3, 8.5 | 3.8, 3.8, 3.8 | 5.7 for the link if nothing is |
+| The whole load | 25.9, 21.2, 20.4 | 21.6, 20.7, 20.7 | 18.2, 17.7, 17.7 | |
+| Bytes a link that the merge fetched | 6.29 | 6.29 | 1.2 to 1.5 | |
+| Peak disk, GiB | 9.6 | 9.1 to 9.2 | 8.8 to 9.2 | |
+
+So forwarding by itself takes these stages from 15.2 s to 12.0, for 1.5 to 5% more processor time in the job.
+
+**It hides waiting, and saves no work.** On 128 machines of one core, whose network is that core, the old load hardly waited. Scan and merge took 259 s with efe77a3a and 270 with 1e7c290f, in single runs with the same processor seconds. That build had neither the two levels nor the far thieves.
+Machines of four cores had not been tried when this was written.
+
+## What stands in the way
+
+- **Processor time.** The profile is flat but for zstd, which takes about 160 ns a link for the input, the runs and the dictionary. No Java method takes over 9. Runs are still compressed once and decompressed once, and the dictionary is compressed once. Nothing here makes one machine quicker.
+- A merge reads its cell from the disk, and fetches the last few percent, before it computes. Another thread could do both for the next cell.
+- A dead worker's cells are collected by nobody unless a newcomer arrives.

@@ -16,13 +16,18 @@ import java.util.stream.Stream;
  *
  * <p>A task that reads a whole stage can run only when every result of that is there. If deaths
  * come sooner than a worker's results can be made again, that moment never comes. So workers copy
- * results that only one of them has, once a load has lost workers three times. At first they do so
+ * results that only one of them has, once a load has lost workers a few times. At first they do so
  * in an epoch's first wave, when they are idle, and for as long as one task takes. When the losses
  * number a quarter of the workers, they copy everything, in every wave, before their tasks. By then
  * the losses have cost about what copying everything does. See journal/decisions/spare-results.md.
  */
 final class Spares {
   private static final int FREE_LOSSES = 2;
+
+  /**
+   * On a wide cluster a loss is a small share, and machines that die together end several epochs.
+   */
+  private static final int WORKERS_PER_FREE_LOSS = 16;
 
   private static final int WORKERS_PER_LOSS = 4;
 
@@ -72,7 +77,7 @@ final class Spares {
             .findFirst()
             .orElse(Memory.NONE);
     losses = usual.losses + (survivors.size() < usual.workers ? 1 : 0);
-    due = workers > 1 && losses > FREE_LOSSES;
+    due = workers > 1 && losses > Math.max(FREE_LOSSES, workers / WORKERS_PER_FREE_LOSS);
     urgent = losses >= workers / WORKERS_PER_LOSS;
   }
 
