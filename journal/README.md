@@ -8,6 +8,7 @@ are those of the day it was written, often from a busy machine. The line under i
 | `decisions/` | One entry for each key decision of design |
 | `replaced/` | Decisions that a later one has replaced |
 | `measurements/` | Runs and reviews that decided nothing by themselves |
+| `prototypes/` | The code of paths not taken. No build includes it |
 | `bugs/` | Bugs found since 13fc7636, by area. Each area's first page names its root cause |
 
 [The index](INDEX.md) lists every entry. `journal/make-index` writes it from the entries' titles. [Open failures](open-failures.md) has the leads that have no test yet.
@@ -27,6 +28,9 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [The load as tasks](decisions/load-as-tasks.md) | A death at 70% of a load costs 1.13 to 1.21 times a run without faults, in single runs on a busy machine. Jobs on numbers take 3 to 10% longer | Not counted | Never: a load must end while machines fail |
 | [Text ids in buckets](decisions/names-in-buckets.md) | URLs need not fit in memory, and no fault restarts their load | Not counted | Inputs arrive numbered |
 | [Rows in large pieces](decisions/rows-in-large-pieces.md) | Building partitions on 128 machines takes 24 s against 88, in single runs on different machines. On one machine a load gains 3% | Not counted | Runs times partitions stay small |
+| [Forwarding names during the scan](decisions/forwarding.md) | Scan and merge take 12.0 s against 15.2 on narrow links. On machines of one core they took 270 s against 259, in single runs | Not counted | Machines of several cores gain under 5% of a job too |
+| [Merging thousands of runs in two levels](decisions/forwarding.md) | A key takes about 215 ns against 295 with 17,000 runs. Not measured for a whole job | Not counted | Loads have under a thousand runs |
+| [Spare results in a load](decisions/spare-results.md) | With a kill every tenth of its time, a job ends in 1.6 to 2.0 times that. Not measured alone | Not counted | Never: a load must end while machines fail |
 | [Saved graphs and changes](decisions/saved-graphs.md) | The next night loads in 23% of the time at 400M links a machine | 542 | No graph is read twice |
 | [A parser for lines of plain numbers](decisions/text-parser.md) | 17 ns a link against 27 | 214 | Parsing is under 5% of a job |
 | [Parquet written by column](decisions/parquet-output.md) | 7.3 bytes a line against 12.0; 1.6 s against 3.5 | 158 | The library's own writer is as fast |
