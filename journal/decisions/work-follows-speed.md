@@ -52,7 +52,7 @@ T is instead put together from the undisturbed parts of the other runs, and may 
 So the goals, which were set for a T of 80 s, are missed at this size. What the rows do show:
 
 - After the move, which paused for 1.3 s, rounds took 0.50 s against 0.47 on even workers, and 1.3 before it. Without a store it came seven rounds after the slowing, since the rows leave through the slow giver.
-- A move for notice paused for 0.3 to 1.7 s on numbers. It was 2.2 to 3.7 s [before](moves.md), on other machines.
+- In the rounds, the steps of a move for notice took up to 1.6 s on numbers. It was 2.2 to 3.7 s [before](moves.md), on other machines.
 - A quarter at once recovered in 2.8 s from the store, and in 7.8 s from the input.
 - **Spare copies stay,** for jobs without a store. A recovery fetched its rows in 0.4 s with them, and took 3.7 s to make them again without. Warming a newcomer up on its copies is gone, since executors now warm themselves.
 
