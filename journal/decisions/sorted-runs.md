@@ -38,7 +38,15 @@ The gain in time was not measured by itself. A frontier still visits all its URL
 
 ## Figures
 
-Single runs on three cores of a very busy machine, with four workers and the page cache's help.
+`bench/spill/run` on a quiet machine of 32 cores, before and after the first of these commits, in turn. The page cache helps.
+
+| Table, keys and `--memory` | Before | After |
+|---|--:|--:|
+| Numbers, 60M, 5g | 16.3, 7.1, 7.5 s | 7.7, 7.2, 6.9 s |
+| URLs, 16M, 5g | 6.7, 6.8, 5.9 s | 6.8, 6.7, 6.7 s |
+| Numbers, 60M, 600m | Fails | 15.5, 15.3, 14.7 s |
+
+The 16.3 s was that machine's first run. The rest are single runs on three cores of a very busy machine, with four workers and the page cache's help.
 
 | 60M sums, `--memory` | Before | Now |
 |---|--:|--:|
