@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. An independent check of [forwarding](../decisions/forwarding.md), [names-as-pages](../decisions/names-as-pages.md), [lending-output](../decisions/lending-output.md), [moves](../decisions/moves.md) and [sorted-runs](../decisions/sorted-runs.md), on real processes.
 
-**No output had a wrong, missing or doubled row, or a leftover file.** Two jobs of 100 did not finish, and one used more disk than the manual allowed. The sample is small, and all of it ran on six shared cores of one machine.
+**No output had a wrong, missing or doubled row, or a leftover file.** Two jobs of 116 did not finish, and one used more disk than the manual allowed. The sample is small, and all of it ran on six shared cores of one machine.
 
 ## Method
 
@@ -16,10 +16,11 @@ Each output was compared with that of release 8e82dd9b without faults. pyarrow r
 | 7aced198e | 20 | 20 |
 | 0bf406ad4 | 10 | 10 |
 | d89d2896e | 12 | 12 |
-| 3e6cd9077 | 15 | 15 |
+| 3e6cd9077 | 23 | 23 |
+| da6274ed9 | 8 | 8 |
 | Those of the first two rows, on what formats 8, 9 and 10 stored | 15 | 15 |
 
-- **Faults** struck 76 of the first 85 jobs, and 49 of the 85 had `--store`. There were 66 in loads, 48 in rounds and 70 in outputs: 45 losses of one or two workers with their disks, 37 pauses, 31 notices, 21 deaths or pauses of the leader, 20 workers held to 5 to 30% of their time, 19 restarts of a worker or its executor, and 11 arrivals. They caused 97 recoveries and 25 moves.
+- **Faults** struck 92 of the first 101 jobs, and 59 of the 101 had `--store`. There were 98 in loads, 57 in rounds and 77 in outputs: 54 losses of one or two workers with their disks, 40 pauses, 42 notices, 25 deaths or pauses of the leader, 25 workers held to 5 to 30% of their time, 30 restarts of a worker or its executor, and 16 arrivals. They caused 110 recoveries and 34 moves.
 - **Inputs** had up to 60M links: one file; 3,200 files with empty ones; shuffled lines; Parquet; a site with 80% of the pages; weights; `--changes`; ids of 16 KiB, beyond ASCII and in invalid UTF-8; heads unlike the rest; three pages; one link repeated.
 - **Jobs** were PageRank, components, the ledger, and two written for this. One has four hashed tables beyond the heap. The other is slow on some workers in two passes of output, where it skips and repeats ids, writes other workers' ids, follows edges, and updates a table and an aggregate.
 
@@ -44,11 +45,11 @@ Each output was compared with that of release 8e82dd9b without faults. pyarrow r
 
 ## Not explained
 
-- On 576642b05, a worker was starved during a load and left out. The job finished rightly, but for a minute afterwards `status` did not list all five workers. The state of the processes was not recorded. It did not recur in 19 more starvings.
+- On 576642b05, a worker was starved during a load and left out. The job finished rightly, but for a minute afterwards `status` did not list all five workers. The state of the processes was not recorded. It did not recur in 24 more starvings.
 - Several workers logged `cannot read the file`, for a checkpoint file that no longer existed. Those jobs' outputs were right. A read may only have raced with a deletion.
 
 ## Not covered
 
-- **A wrong guess:** that inputs of 5M links would be forwarded. Compressed, they were mostly too small, which the logs showed late. Only about 20 jobs ran the pilot, with at most six workers.
+- **A wrong guess:** that inputs of 5M links would be forwarded. Compressed, they were mostly too small, which the logs showed late. Uncompressed inputs and less memory mended that for the last 31 jobs. So under 40 ran the pilot, with at most six workers.
 - Cuts, power losses, full disks, HDFS and S3; `--top` and `iterate`; a warmed executor, which a busy machine prevents; memory and disk beside the release's.
 - `loading_text` was stopped for lack of time, with 37 claims held and none broken.
