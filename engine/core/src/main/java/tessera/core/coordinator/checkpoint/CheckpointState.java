@@ -77,6 +77,7 @@ public final class CheckpointState {
   private Optional<Manifest> restoring = Optional.empty();
 
   private Runnable unpinRestoring = () -> {};
+  private boolean isReadInPlace;
 
   /**
    * Whether storage has failed since the last restore, which may have been in a file that it
@@ -118,6 +119,7 @@ public final class CheckpointState {
     base = Manifest.EMPTY;
     dataset.endWrite();
     restoring = Optional.empty();
+    isReadInPlace = false;
     unpinRestoring.run();
   }
 
@@ -173,6 +175,7 @@ public final class CheckpointState {
     factor = restored.isPresent() ? FACTOR_AFTER_RECOVERY : USUAL_FACTOR;
     restoresEveryByte = false;
     restoring = Optional.empty();
+    isReadInPlace = opened;
     if (!opened) {
       unpinRestoring.run();
     }
@@ -208,6 +211,11 @@ public final class CheckpointState {
     }
     long interval = Math.clamp(factor * lastTookNanos, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     return nowNanos - begunNanos >= interval;
+  }
+
+  /** Whether a checkpoint is due only to learn if the restored one is still read in place. */
+  public boolean isDueForOpenedRuns(long nowNanos) {
+    return isReadInPlace && isIdle() && nowNanos - begunNanos >= MIN_INTERVAL_NANOS;
   }
 
   /** Returns the checkpoint's id. */
@@ -246,6 +254,7 @@ public final class CheckpointState {
     base = base.next(cut.id, cut.round, cut.history, reports);
     pinBase();
     if (!durable.readsInPlace()) {
+      isReadInPlace = false;
       unpinRestoring.run();
     }
     dataset.endWrite();

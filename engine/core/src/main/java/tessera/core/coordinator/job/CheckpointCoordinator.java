@@ -300,6 +300,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
       workersAtLastRepair = liveWorkers;
       dataset.repairNow(List.of());
     }
+    // A job without calls would otherwise keep the restored files, and so hold up a drain.
+    if (metadata.job().serves() && participants.isPresent() && state.isDueForOpenedRuns(now())) {
+      saveAgain();
+    }
     advance();
     shared.ifPresent(SharedFiles::tick);
   }
