@@ -15,6 +15,7 @@ This page is written by journal/make-index.
 - [Changes in place of totals](decisions/changes-in-place-of-totals.md)
 - [Giving a checkpoint the processor first](decisions/checkpoint-first.md)
 - [A checkpoint beside its floor](decisions/checkpoint-timeline.md)
+- [Checkpoints beside slow machines and rounds](decisions/checkpoints-beside-rounds.md)
 - [Bounding what a client can make a server hold](decisions/client-limits.md)
 - [How a client finds the leader](decisions/client.md)
 - [Components and paths on deep graphs](decisions/components-and-paths.md)
@@ -30,12 +31,15 @@ This page is written by journal/make-index.
 - [A debugger for jobs, and a client inside Spark](decisions/debugging-and-the-client.md)
 - [Direct reads and writes beyond the page cache](decisions/direct-io.md)
 - [Good disks that are put back outrank older records](decisions/disks-put-back.md)
+- [Some lines are in doubt wherever they stand](decisions/doubts-below-the-first-lines.md)
 - [When starting from earlier ranks pays](decisions/earlier-ranks.md)
 - [The edge layout](decisions/edge-layout.md)
 - [A file system has a recorded identity, and an input is listed once](decisions/file-system-identity.md)
+- [Numbering names by fingerprints: a path not taken](decisions/fingerprints.md)
 - [Five voters in place of the witness](decisions/five-voters.md)
 - [A copied cluster is a fork](decisions/forks.md)
 - [Formulas, compiled onto `sendAlong`](decisions/formulas.md)
+- [Names travel during the scan](decisions/forwarding.md)
 - [A serving job's older files get a fourth copy](decisions/fourth-copy.md)
 - [Serving the whole URLFrontier API](decisions/frontier-api.md)
 - [A frontier's stored queues are converted once](decisions/frontier-conversion.md)
@@ -61,6 +65,7 @@ This page is written by journal/make-index.
 - [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
 - [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
 - [Leiden and deduplication, with the same result on any cluster](decisions/leiden-and-dedup.md)
+- [Lending parts of an output](decisions/lending-output.md)
 - [Rounds that do little](decisions/light-rounds.md)
 - [Cleaning links, and reading lake tables, within the load](decisions/link-rules-and-lake-tables.md)
 - [The load as tasks](decisions/load-as-tasks.md)
@@ -72,6 +77,7 @@ This page is written by journal/make-index.
 - [Merging objects: a hash table, larger bins, and a merge for counts](decisions/merging-objects.md)
 - [Other threads, large values and changed inputs](decisions/misuse-and-limits.md)
 - [Moves: kept tables, fetching ahead, and balance](decisions/moves.md)
+- [Names as Parquet pages, near their writer](decisions/names-as-pages.md)
 - [Names in buckets: numbering text ids as repeatable tasks](decisions/names-in-buckets.md)
 - [The network, the loop and the credentials](decisions/network-and-loop.md)
 - [A graph remembers that it was normalized](decisions/normalized-graphs.md)
@@ -99,6 +105,7 @@ This page is written by journal/make-index.
 - [Published tables](decisions/published-tables.md)
 - [Looking after saved data when its job is not running](decisions/re-replication.md)
 - [Read the store's copy before turning to it](decisions/reading-the-store-first.md)
+- [A read shows nothing that the store could not give back](decisions/reads-ahead-of-the-records.md)
 - [Recording what a job reads and writes](decisions/reads-and-writes.md)
 - [The records are in the store too](decisions/records-in-the-store.md)
 - [Records that a job parses itself](decisions/records.md)
@@ -110,9 +117,11 @@ This page is written by journal/make-index.
 - [Heaps are reserved, and not lent](decisions/reserved-heaps.md)
 - [Rows, filters and groups in the edge readers](decisions/rows-and-filters.md)
 - [Rows, and a partition's own data](decisions/rows-and-own-data.md)
+- [Rows travel in large pieces](decisions/rows-in-large-pieces.md)
 - [Saved graphs, and changes](decisions/saved-graphs.md)
 - [A serving job saves its parsed input](decisions/saved-input.md)
 - [A restored job keeps the saved order of its fields](decisions/schemas.md)
+- [Sending before the internal edges](decisions/send-before-internal-edges.md)
 - [Summing a shared list of links once](decisions/shared-lists.md)
 - [Shares by speed, again](decisions/shares-by-speed.md)
 - [Bypassing relays](decisions/shortcuts.md)
@@ -124,6 +133,8 @@ This page is written by journal/make-index.
 - [Slow rereads, a slow second output, and spans](decisions/slow-rereads-and-spans.md)
 - [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
 - [One load: sorted rows in local files](decisions/sorted-rows.md)
+- [Hashed tables spill to sorted runs](decisions/sorted-runs.md)
+- [Spare results for a load that keeps losing workers](decisions/spare-results.md)
 - [The speed of URLs, from compressed bytes to Parquet](decisions/speed-of-urls.md)
 - [Why a split that is read where it lies still opened new paths](decisions/split-boundaries.md)
 - [Starting and stopping a local cluster](decisions/start-up.md)
@@ -146,7 +157,9 @@ This page is written by journal/make-index.
 - [Menus, the sort of names and Parquet: URLs against their floors](decisions/urls-against-their-floors.md)
 - [Standard terms, and modules that say what they do](decisions/vocabulary-and-layout.md)
 - [A majority on new disks waits for an operator](decisions/waiting-for-an-operator.md)
+- [Warming an executor before its first job](decisions/warm-executors.md)
 - [What revoking a node replaces](decisions/what-revoking-replaces.md)
+- [Work follows speed, by one kind of move](decisions/work-follows-speed.md)
 - [Leases let one controller of three prove that it missed nothing](decisions/write-leases.md)
 - [Running on YARN](decisions/yarn.md)
 
@@ -156,6 +169,7 @@ This page is written by journal/make-index.
 - [An eighth of the target on real machines](measurements/an-eighth-of-the-target.md)
 - [The baseline](measurements/baseline.md)
 - [Tasks, shortcuts and moves on 144 real machines](measurements/beyond-128-workers.md)
+- [The new load, moves and output, checked under faults](measurements/check-of-the-new-load-moves-and-output.md)
 - [An independent check of the records in the store](measurements/check-of-the-records-in-the-store.md)
 - [A check of the tests that the stated rules for input changed](measurements/check-of-the-stated-input-rules.md)
 - [Running a table of faults on many machines](measurements/cluster-benchmarks.md)
@@ -182,6 +196,7 @@ This page is written by journal/make-index.
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
+- [Where the main job's time goes](measurements/where-the-time-goes.md)
 
 ## Replaced decisions
 
@@ -310,6 +325,7 @@ This page is written by journal/make-index.
 - [A failover during a drain that waits stops a serving job](bugs/controller-disks/failover-during-waiting-drain-stops-serving-job.md)
 - [Three of five controllers elected nobody after a long pause of two](bugs/controller-disks/five-stop-without-two-after-a-long-pause.md)
 - [On a user's ensemble, a controller with a full disk led](bugs/controller-disks/full-controller-leads-on-outside-zookeeper.md)
+- [A cluster that had just grown waited for an operator](bugs/controller-disks/growth-waits-for-an-operator.md)
 - [A leader whose disk hung stopped the cluster](bugs/controller-disks/hung-disk-of-leader-stops-cluster.md)
 - [A leader that had resigned for its hung disk kept the others from electing one](bugs/controller-disks/hung-disk-of-resigned-leader-blocks-the-election.md)
 - [With a standby's disk hung, restarting the leader stopped the cluster](bugs/controller-disks/hung-standby-blocks-election-after-leader-restart.md)
@@ -969,6 +985,7 @@ This page is written by journal/make-index.
 - [The store dropped a column before it had the next](bugs/stores/store-drops-a-column-before-it-has-the-next.md)
 - [The store's copy lay under the leader's bare mount point](bugs/stores/store-is-a-bare-mount-point-of-the-leader.md)
 - [A store that was put back under a running cluster](bugs/stores/store-is-put-back-under-its-records.md)
+- [Two sets of controllers of one cluster could both lead](bugs/stores/store-is-put-back-under-replaced-controllers.md)
 - [A column in the store was lost with its graph, which was not](bugs/stores/stored-column-is-lost-with-its-unstored-graph.md)
 - [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
