@@ -41,7 +41,7 @@ Times are seconds from a phase's start until half, 90% and all of the workers ha
 | Output | 23 | 25 | 35 | 23% | 24% | 12% | 1% | 33% | 7% | 20, 112 | Waiting for DataNodes: 34% idle | 132 |
 | **All** | | | **444** | 38% | 19% | 8% | 1% | 33% together | | | | **678** |
 
-The tails, from 90% to the last, add up to 65 s. The typical round took 1.64 s and the slowest 4.8; a checkpoint of 10.8 GB took 2.8 to 6.2. One worker got 31% of its processor, and was left out after 6 s. No partition moved in the rounds.
+The tails, from 90% to the last, add up to 64 s. The typical round took 1.64 s and the slowest 4.8; a checkpoint of 10.8 GB took 2.8 to 6.2. One worker got 31% of its processor, and was left out after 6 s. No partition moved in the rounds.
 The median worker held 11.9 GB of memory and 13.6 GB of disk, and the fullest 12.8 and 17.2.
 
 **The limit** is counted for one worker, with 1.09B links, in two ways that agree.
@@ -84,7 +84,7 @@ Over all of it the cores computed for 29%, sent for 19%, lost 8% to their hosts 
 
 The last two have the same hash. The first's output was still being read back when the machines were returned.
 
-**Our wrong guess was that this cluster stands for the target.** It has the target's width, and its small blocks. But a worker of one core needs a quarter of the bytes a second, so its link never holds it up: the old load waited for under 5% of the scan and the merge.
+**Our wrong guess was that this cluster stands for the target.** It has the target's width, and its small blocks. But a worker of one core needs a quarter of the bytes a second, so its link never holds it up: the old load waited for about 5% of the scan and the merge.
 Overlapping the network with the computing then has nothing to hide, and the new scan and merge lost 4%. Waiting for the link needs workers of four cores, at any width.
 
 ## What stands in the way
@@ -92,7 +92,7 @@ Overlapping the network with the computing then has nothing to hide, and the new
 1. **The scan's work and bytes.** It is 192 s, and its cores are busy or taken for 87% of that. A worker writes 8.3 GiB of runs and rows, and forwards 6.3 GiB of names for a dictionary of about 1.5, in 650,000 pieces.
    It merges no runs before it sends them, so a name travels once for each file that has it. Runs that span files, or a merge before sending, would cut the bytes on the link and the disk, and the merge's 58 s too.
 2. **Repairs in the load are done by few.** One death after the scan cost about 50 s with most cores idle. Lost tasks should be divided by file, and workers with notice should hand their results over.
-3. **Tails, of 65 s without faults.** The last workers are mostly those whose hosts take a quarter of their time. In the rounds half of the workers need 26 s and the last 55, yet no partition moved.
+3. **Tails, of 64 s without faults.** The last workers are mostly those whose hosts take a quarter of their time. In the rounds half of the workers need 26 s and the last 55, yet no partition moved.
 4. **The output's tail,** of 10 s without faults and 17 with them.
 5. **Rows cross the network once more:** a worker reads 10 MiB of its partitions' rows locally, and fetches 1.4 GiB. Its threads wait for half of that phase.
 
