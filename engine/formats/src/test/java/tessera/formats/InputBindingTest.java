@@ -10,11 +10,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.FileInput;
+import tessera.api.Points;
 import tessera.core.input.Split;
 import tessera.core.listing.ListedFiles;
 import tessera.core.listing.Lister;
@@ -22,6 +25,7 @@ import tessera.core.spi.FileStore;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.EdgeReader;
 import tessera.formats.edges.EdgeReader.Columns;
+import tessera.formats.vectors.PointTable;
 import tessera.protocol.Volumes;
 
 /** An input's dialect is bound from one file, once, and holds in every split. */
@@ -62,6 +66,21 @@ class InputBindingTest {
     reload.recall(firstLoad.bindings());
 
     assertThat(bind(reload)).isEqualTo(splits).allMatch(split -> split.dialect().isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a;1.5;2.5\nb;3.5;4.5\n", "2 2\n# 1.5 2.5\nb 3.5 4.5\n"})
+  void readerOfVectorsOpensItsFileOnlyToReadIt(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("vectors.txt"), text);
+    Points points = new Points(0, "vectors", FileInput.of(file.toString()), false);
+    Supplier<PointTable> table = () -> new PointTable(points, store, InlineWorkers.localFiles());
+    var recorded = new InlineWorkers<>(table, 1).load(Optional.empty(), 0);
+    store.calls.clear();
+
+    new InlineWorkers<>(table, 1).load(Optional.of(recorded), 0);
+
+    assertThat(recorded.counts()).containsEntry("vectors", 2L).containsEntry("dimensions", 2L);
+    assertThat(store.calls).filteredOn("open"::equals).hasSize(1);
   }
 
   /** The text is longer than a reader's buffer, so that copies lie across its ends too. */

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.BadRecords;
+import tessera.core.input.Dialect;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
 import tessera.core.job.Glob;
@@ -89,6 +90,16 @@ public record RecordFiles(FileStore files) {
   public List<Split> bind(FileInput input, List<Split> splits, Function<Split, RecordSink> sinks)
       throws IOException {
     return files.rules().isEarlier() ? splits : new InputBinding(this, input, sinks).apply(splits);
+  }
+
+  /** The same for one file that is bound by itself. Empty if it has no separators to bind. */
+  public Optional<Dialect> dialectOf(Split file, RecordSink sink) throws IOException {
+    if (files.rules().isEarlier() || file.dialect().isPresent()) {
+      return file.dialect();
+    }
+    try (OpenSplit input = open(file)) {
+      return FormatDetection.textBinding(input, sink).map(text -> text.bind(/* isFirst= */ true));
+    }
   }
 
   /**

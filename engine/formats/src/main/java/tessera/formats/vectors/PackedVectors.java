@@ -137,6 +137,7 @@ record PackedVectors(FileStore store, PointFile file, int dimensions) {
             header.byColumn(),
             Optional.empty(),
             Optional.empty(),
+            Optional.empty(),
             Optional.empty());
     PointFiles one = PointFiles.of(matrix, header.columns(), Optional.empty());
     long expected =

@@ -20,8 +20,9 @@ import tessera.protocol.Since;
  *     on
  * @param piece present if its vectors were counted by reading them. The count is then of the good
  *     ones
- * @param dialect as a manifest states it
+ * @param dialect as a manifest states it, or the driver has bound it
  * @param checksum as a manifest states it
+ * @param layout as the driver has bound it, for {@link Encoding#RECORDS}
  */
 public record PointFile(
     FileStore.Entry entry,
@@ -32,7 +33,8 @@ public record PointFile(
     @Since(9) boolean byColumn,
     @Since(9) Optional<Piece> piece,
     @Since(11) Optional<Dialect> dialect,
-    @Since(11) Optional<Integer> checksum) {
+    @Since(11) Optional<Integer> checksum,
+    @Since(11) Optional<VectorLayout.Recorded> layout) {
 
   /**
    * A range of a file: of its vectors if they are packed, and otherwise of its bytes.
@@ -103,6 +105,7 @@ public record PointFile(
         false,
         Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -118,7 +121,8 @@ public record PointFile(
         false,
         Optional.empty(),
         block.dialect(),
-        block.checksum());
+        block.checksum(),
+        Optional.empty());
   }
 
   /** With what a manifest states of the other, which is the same file. */
@@ -131,8 +135,24 @@ public record PointFile(
         columns,
         byColumn,
         piece,
-        other.dialect,
-        other.checksum);
+        other.dialect.or(() -> dialect),
+        other.checksum,
+        layout);
+  }
+
+  /** With the driver's reading of it, which every reader obeys. */
+  PointFile bound(Optional<Dialect> ofText, VectorLayout ofRecords) {
+    return new PointFile(
+        entry,
+        encoding,
+        count,
+        headerBytes,
+        columns,
+        byColumn,
+        piece,
+        ofText,
+        checksum,
+        Optional.of(ofRecords.recorded()));
   }
 
   PointFile withPiece(Piece range, long good) {
@@ -145,7 +165,8 @@ public record PointFile(
         byColumn,
         Optional.of(range),
         dialect,
-        checksum);
+        checksum,
+        layout);
   }
 
   String location() {

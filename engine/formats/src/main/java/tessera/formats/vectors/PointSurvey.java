@@ -148,6 +148,10 @@ final class PointSurvey {
             footer.map(Footer::rows).orElse(UNCOUNTED),
             0,
             lists ? columns.all() : reordered(columns.dimensionsIn(schema), file.location()));
+    if (!lists) {
+      VectorLayout layout = found.get().layout();
+      vectors = vectors.bound(layout.dialectOf(records, listed.wholeIn(points.files())), layout);
+    }
     Optional<ValueType> idType =
         columns.id().stream()
             .mapToObj(

@@ -1,8 +1,10 @@
 package tessera.formats.vectors;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +23,8 @@ import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
 
 /**
- * How the vectors of one file of records are read. It follows from the options and the file's first
- * lines, so the driver and every reader find the same.
+ * How the vectors of one file of records are read. The driver binds that from the options and the
+ * file's first lines, and records it in the {@link PointFile}.
  *
  * @param fields how many a line of text has
  * @param lateColumns those of JSON that only later lines may have
@@ -45,16 +47,59 @@ record VectorLayout(VectorColumns columns, int fields, Lines lines, List<String>
   /** The same, with the file's columns and their types. */
   record Described(Schema schema, VectorLayout layout) {}
 
-  /** Of a file that the driver has described. Empty if it has no records. */
+  /**
+   * As it is stored with each piece of a file.
+   *
+   * @param runs the first and the last of each run of adjacent elements, of which there may be
+   *     thousands
+   */
+  record Recorded(
+      Optional<Integer> id,
+      VectorColumns.Shape shape,
+      List<Integer> runs,
+      int fields,
+      Lines lines,
+      List<String> lateColumns) {
+    VectorLayout layout() {
+      List<Integer> elements = new ArrayList<>();
+      for (int at = 0; at < runs.size(); at += 2) {
+        IntStream.rangeClosed(runs.get(at), runs.get(at + 1)).forEach(elements::add);
+      }
+      OptionalInt ids = id.map(OptionalInt::of).orElse(OptionalInt.empty());
+      return new VectorLayout(new VectorColumns(ids, shape, elements), fields, lines, lateColumns);
+    }
+  }
+
+  Recorded recorded() {
+    List<Integer> runs = new ArrayList<>();
+    for (int column : columns.elements()) {
+      if (!runs.isEmpty() && runs.getLast() == column - 1) {
+        runs.removeLast();
+      } else {
+        runs.add(column);
+      }
+      runs.add(column);
+    }
+    Optional<Integer> id = columns.id().stream().boxed().findFirst();
+    return new Recorded(id, columns.shape(), runs, fields, lines, lateColumns);
+  }
+
+  /**
+   * Of a file that the driver has described. Formats 9 and 10 recorded no layout, so there it is
+   * found again. Empty if the file has no records.
+   */
   static Optional<VectorLayout> of(RecordFiles files, PointFile file, FileInput input)
       throws IOException {
     if (file.encoding() == PointFile.Encoding.PARQUET) {
       VectorColumns list = VectorColumns.ofList(file.columns());
       return Optional.of(new VectorLayout(list, 0, Lines.USUAL, List.of()));
     }
-    return describe(files, file, input)
-        .map(Described::layout)
-        .map(found -> file.columns().isEmpty() ? found : found.withElements(file.columns()));
+    Optional<VectorLayout> layout =
+        file.layout().isPresent()
+            ? file.layout().map(Recorded::layout)
+            : describe(files, file, input).map(Described::layout);
+    return layout.map(
+        found -> file.columns().isEmpty() ? found : found.withElements(file.columns()));
   }
 
   private VectorLayout withElements(List<Integer> elements) {
@@ -107,6 +152,11 @@ record VectorLayout(VectorColumns columns, int fields, Lines lines, List<String>
             && !VectorColumns.isNumber(first.getFirst());
     Lines lines = words ? Lines.WORDS : probe.kind;
     return Optional.of(new Described(schema, new VectorLayout(columns, probe.width, lines, late)));
+  }
+
+  /** Empty unless the file is text with fields between separators. */
+  Optional<Dialect> dialectOf(RecordFiles files, Split whole) throws IOException {
+    return files.dialectOf(applyTo(whole), new Probe(lines, lateColumns));
   }
 
   /** How a file of records would be read. */

@@ -77,6 +77,11 @@ public final class KeptGraphTable implements KernelInput {
     built = new BuiltForm(input, new LoadResults(table));
   }
 
+  /** Whether the vertices of a kept graph have names. */
+  public static boolean hasNames(KeptInput graph) {
+    return new KeptGraph(graph, KeptGraph.Source.NONE).hasNames();
+  }
+
   @Override
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     Optional<KeptInput> source = input.keptName().map(steps::openKept);

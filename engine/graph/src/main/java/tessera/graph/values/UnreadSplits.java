@@ -72,12 +72,12 @@ abstract class UnreadSplits implements KernelInput {
         task.input(), new SplitRead.Outcome(checksum, BadRecords.NONE, new byte[0]));
   }
 
-  private List<Split> list(long splitBytes) throws IOException {
-    return bind(input, source.split(input, splitBytes));
+  private List<Split> list(Steps steps, long splitBytes) throws IOException {
+    return bind(steps, input, source.split(input, splitBytes));
   }
 
   /** In the driver: the splits with their dialects, if every reading has the same. */
-  List<Split> bind(FileInput files, List<Split> listed) throws IOException {
+  List<Split> bind(Steps steps, FileInput files, List<Split> listed) throws IOException {
     return listed;
   }
 
@@ -108,10 +108,10 @@ abstract class UnreadSplits implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     if (recorded.isPresent()) {
       Layout layout = Layout.decode(recorded.get().layout());
-      OwnedSplits.reload(steps, bytes -> forEachReading(list(bytes)), layout, input.name());
+      OwnedSplits.reload(steps, bytes -> forEachReading(list(steps, bytes)), layout, input.name());
       return recorded.get();
     }
-    Scan once = Scan.list(bytes -> List.of(list(bytes)), steps.placement());
+    Scan once = Scan.list(bytes -> List.of(list(steps, bytes)), steps.placement());
     check(once.splits());
     Scan.Source all = _ -> forEachReading(once.splits());
     Scan scan =

@@ -13,6 +13,7 @@ import tessera.core.input.LocalFiles;
 import tessera.core.input.Split;
 import tessera.core.job.Declarations;
 import tessera.core.spi.FileStore;
+import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
 import tessera.formats.Storage;
@@ -38,15 +39,14 @@ public final class ValueTable extends UnreadSplits {
 
   private final VertexValues values;
 
-  /** How all the job's graphs read lists, if they have text ids and agree. */
-  private final Optional<ListedIds> asText;
+  private final Optional<ListBinding> binding;
 
   /** For values that cannot have changed unnoticed. */
   public ValueTable(VertexValues values, EdgeReader source, LocalFiles files) {
     super(
         values.name(), FileInput.of(values.location()), source, Optional.empty(), List.of(), files);
     this.values = values;
-    asText = Optional.empty();
+    binding = Optional.empty();
   }
 
   /** For values in files, which may be read with the ids of any of the job's graphs. */
@@ -59,26 +59,12 @@ public final class ValueTable extends UnreadSplits {
         readingsOf(values, job, store),
         files);
     this.values = values;
-    List<GraphInput> graphs = graphsOf(job);
-    boolean agree =
-        graphs.stream().allMatch(graph -> graph.ids() == GraphInput.Ids.TEXT)
-            && graphs.stream()
-                    .map(graph -> FileInput.of("").withSyntaxOf(graph.files()))
-                    .distinct()
-                    .count()
-                == 1;
-    asText = agree ? Optional.of(new ListedIds(graphs.getFirst(), store)) : Optional.empty();
+    binding = Optional.of(new ListBinding(values, job, store));
   }
 
-  /** Any other graph may turn out to have names or numbers, so there the readers bind the files. */
   @Override
-  List<Split> bind(FileInput files, List<Split> listed) throws IOException {
-    if (asText.isEmpty()) {
-      return listed;
-    }
-    return values.idsOnly()
-        ? asText.get().bind(source, files, listed)
-        : source.bind(files, listed, Columns.VALUES, /* textIds= */ true);
+  List<Split> bind(Steps steps, FileInput files, List<Split> listed) throws IOException {
+    return binding.isPresent() ? binding.get().apply(steps, files, listed) : listed;
   }
 
   /** What kernels may ask a record for. */
