@@ -177,7 +177,8 @@ final class Backlog {
         Stream.generate(ArrayList<Unclaimed>::new).limit(workers).toList();
     List<TreeMap<Integer, Integer>> stealable =
         Stream.generate(TreeMap<Integer, Integer>::new).limit(workers).toList();
-    for (int i = 0; i < entries.size(); i++) {
+    Comparator<Integer> byPlace = Comparator.comparingInt(i -> offers.get(i).place());
+    for (int i : IntStream.range(0, entries.size()).boxed().sorted(byPlace).toList()) {
       Stage.Offer offer = offers.get(i);
       boolean mayWait = counts[offer.worker()] > placement.machines().get(offer.worker()).threads();
       int[] thieves = mayWait ? thieves(offer, workers) : new int[0];

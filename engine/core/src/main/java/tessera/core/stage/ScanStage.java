@@ -4,11 +4,14 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,13 +71,16 @@ public final class ScanStage {
   private final Stage unlisted;
   private final Scan scan;
   private final Scan.Fingerprint fingerprint;
+  private final boolean scattered;
 
   /** Each task's first split, and then the number of splits. */
   private final int[] starts;
 
   private final Stage stage;
 
-  private ScanStage(Stages stages, Stage unlisted, Scan scan, Scan.Fingerprint fingerprint) {
+  private ScanStage(
+      Stages stages, Stage unlisted, Scan scan, Scan.Fingerprint fingerprint, boolean scattered) {
+    this.scattered = scattered;
     this.stages = stages;
     this.unlisted = unlisted;
     this.scan = scan;
@@ -123,8 +129,8 @@ public final class ScanStage {
         stages,
         unlisted,
         scan,
-        new Scan.Fingerprint(
-            sizes.splitBytes, unread.files(), unread.checksums(), sizes.taskBytes));
+        new Scan.Fingerprint(sizes.splitBytes, unread.files(), unread.checksums(), sizes.taskBytes),
+        false);
   }
 
   /** Lists an input again for the same stage, or says that it has changed. */
@@ -142,7 +148,7 @@ public final class ScanStage {
   /** The same, for an input that has been listed again already. */
   public static ScanStage again(
       Stages stages, String kind, byte[] command, Scan scan, Scan.Fingerprint recorded) {
-    return new ScanStage(stages, Stage.of(kind, command, 0), scan, recorded);
+    return new ScanStage(stages, Stage.of(kind, command, 0), scan, recorded, false);
   }
 
   /** The worker's side: each task gets a reader of its own. */
@@ -185,12 +191,22 @@ public final class ScanStage {
 
   /** The same scan with one more input, all of whose results every task may read. */
   public ScanStage reading(Stage input) {
-    return new ScanStage(stages, unlisted.reading(input), scan, fingerprint);
+    return new ScanStage(stages, unlisted.reading(input), scan, fingerprint, scattered);
+  }
+
+  /**
+   * The same scan, for readers that gain nothing from adjacent splits. Adjacent files often lie on
+   * the same few machines of a store, and those alone would have to serve all that a dead worker
+   * had read. So each worker gets its tasks from all over the input, unless workers store it.
+   */
+  public ScanStage scattered() {
+    return new ScanStage(stages, unlisted, scan, fingerprint, true);
   }
 
   /** The same tasks, told something else. */
   public ScanStage commanded(byte[] command) {
-    return new ScanStage(stages, unlistedWith(unlisted.kind, command, 0), scan, fingerprint);
+    return new ScanStage(
+        stages, unlistedWith(unlisted.kind, command, 0), scan, fingerprint, scattered);
   }
 
   /**
@@ -239,7 +255,7 @@ public final class ScanStage {
     var unread =
         new Scan.Fingerprint(
             fingerprint.splitBytes(), fingerprint.files(), unknown, fingerprint.taskBytes());
-    return new ScanStage(stages, Stage.of(kind, command, 0), scan, unread).stage;
+    return new ScanStage(stages, Stage.of(kind, command, 0), scan, unread, scattered).stage;
   }
 
   /**
@@ -259,7 +275,7 @@ public final class ScanStage {
 
   /** The same stage, once its checksums are settled. Only this one may be another's input. */
   public ScanStage verifiedBy(Scan.Fingerprint settled) {
-    return new ScanStage(stages, unlisted, scan, settled);
+    return new ScanStage(stages, unlisted, scan, settled, scattered);
   }
 
   /** Tells the user how much of an interrupted load is left. */
@@ -376,17 +392,32 @@ public final class ScanStage {
 
   /** Text costs more to send than to parse, so only a compressed task leaves its holders. */
   private List<Stage.Offer> deal(int[] tasks, Placement placement) {
-    List<Split> joined = Arrays.stream(tasks).mapToObj(this::joined).toList();
+    boolean shuffled = scattered && isStoredElsewhere(placement);
+    List<Integer> order =
+        IntStream.range(0, tasks.length)
+            .boxed()
+            .sorted(Comparator.comparingLong(i -> shuffled ? Stage.hash(0, tasks[i]) : i))
+            .toList();
+    List<Split> joined = order.stream().map(i -> joined(tasks[i])).toList();
     SplitAssignment assignment = SplitAssignment.ofSome(joined, bytes(), placement);
-    List<Stage.Offer> offers = new ArrayList<>();
-    for (int i = 0; i < tasks.length; i++) {
-      int reader = assignment.readerOf[i];
-      int[] holders = assignment.holders[i];
+    Stage.Offer[] offers = new Stage.Offer[tasks.length];
+    for (int place = 0; place < tasks.length; place++) {
+      int reader = assignment.readerOf[place];
+      int[] holders = assignment.holders[place];
       boolean travels =
-          joined.get(i).isCompressed() || Arrays.stream(holders).allMatch(each -> each == reader);
-      offers.add(new Stage.Offer(reader, holders, travels));
+          joined.get(place).isCompressed()
+              || Arrays.stream(holders).allMatch(each -> each == reader);
+      offers[order.get(place)] = new Stage.Offer(reader, holders, travels, place);
     }
-    return offers;
+    return List.of(offers);
+  }
+
+  /** Whether the splits say where they are, and none is on a worker's machine. */
+  private boolean isStoredElsewhere(Placement placement) {
+    Set<String> hosts =
+        scan.splits().stream().flatMap(each -> each.hosts().stream()).collect(Collectors.toSet());
+    return !hosts.isEmpty()
+        && placement.machines().stream().noneMatch(each -> hosts.contains(each.host()));
   }
 
   /** One split of the task's size, which lies where its middle one does. */

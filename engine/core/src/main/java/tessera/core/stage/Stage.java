@@ -25,8 +25,13 @@ public final class Stage {
    *
    * @param holders workers that have the task's input at hand
    * @param toNeighbours whether the worker's neighbours may steal it too
+   * @param place orders a worker's tasks, which are otherwise in the order of their numbers
    */
-  record Offer(int worker, int[] holders, boolean toNeighbours) {}
+  record Offer(int worker, int[] holders, boolean toNeighbours, int place) {
+    Offer(int worker, int[] holders, boolean toNeighbours) {
+      this(worker, holders, toNeighbours, 0);
+    }
+  }
 
   /** Makes an offer for each of some ascending tasks. */
   @FunctionalInterface

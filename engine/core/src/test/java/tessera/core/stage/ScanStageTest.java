@@ -1,5 +1,8 @@
 package tessera.core.stage;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.core.input.ScanTest.FILES;
@@ -11,7 +14,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -51,6 +56,27 @@ class ScanStageTest {
     List<Integer> readers = readersOfFirstFile(splits);
     assertThat(readers).filteredOn(worker -> worker == 7).hasSize(SPLITS_A_FILE / 2);
     assertThat(readers).filteredOn(worker -> worker == 9).hasSize(SPLITS_A_FILE / 2);
+  }
+
+  /** Each machine of the store has 64 adjacent files, which is one worker's share. */
+  @Test
+  void workersOfAScatteredScanEachReadFromManyMachinesAndDoNotBeginOnTheSame() throws IOException {
+    stealing = false;
+    Stages stages = epoch(16);
+    Scan listed = Scan.list(_ -> List.of(splits(1024, split -> List.of("s" + split / 64))), 1L);
+    ScanStage scan = ScanStage.again(stages, KIND, COMMAND, listed, listed.fingerprint());
+    scan.scattered().read();
+
+    assertThat(read).hasSize(1024).doesNotHaveDuplicates();
+    int[] holders = stages.holders(scan.stage());
+    Map<Integer, List<Integer>> machinesByWorker =
+        read.stream()
+            .collect(groupingBy(split -> holders[split], mapping(split -> split / 64, toList())));
+    assertThat(machinesByWorker.values())
+        .hasSize(16)
+        .allMatch(machines -> machines.size() == 64 && Set.copyOf(machines).size() >= 12);
+    assertThat(machinesByWorker.values().stream().map(List::getFirst).distinct())
+        .hasSizeGreaterThan(7);
   }
 
   @Test

@@ -64,6 +64,7 @@ final class NameScan implements Numbering.Source {
   private final Scan.Source files;
   private final String location;
   private final LinkRules.Reading rules;
+  private final boolean ordered;
   private final RunSizes sizes;
   private final Optional<NameForm> form;
   private final Optional<Recorded> before;
@@ -97,12 +98,13 @@ final class NameScan implements Numbering.Source {
     this.files = files;
     this.rules = rules;
     location = command.location();
+    ordered = command.numbered();
     this.before = before;
     sizes = RunSizes.decide(stages);
     form = Optional.of(saved.form()).filter(_ -> !saved.blocks().isEmpty());
     // The heads would say nothing of saved names, and a list of numbered ones is in order.
     cells =
-        form.isPresent() || command.numbered() || sizes.oneMachine()
+        form.isPresent() || ordered || sizes.oneMachine()
             ? Buckets.ONE
             : stages.decide(
                 "cells of " + kind,
@@ -232,7 +234,7 @@ final class NameScan implements Numbering.Source {
           before.isPresent()
               ? ScanStage.again(stages, kind, command, files, before.get().splits, location)
               : ScanStage.first(stages, kind, command, files);
-      uncut = FirstPass.before(stages, splits, kind, rules);
+      uncut = FirstPass.before(stages, ordered ? splits : splits.scattered(), kind, rules);
     }
     return uncut;
   }
