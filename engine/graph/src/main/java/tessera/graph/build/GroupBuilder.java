@@ -19,6 +19,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.core.input.LocalFile;
 import tessera.core.step.Aborted;
 import tessera.core.step.TaskThread;
@@ -49,6 +51,8 @@ import tessera.graph.rows.StoredRows;
  * and the next epoch goes on from there.
  */
 final class GroupBuilder {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupBuilder.class);
+  private static final long MIN_LOGGED_EDGES = 1 << 24;
   private static final int SAMPLED_TARGETS = 1 << 16;
   private static final int REPORTED_TARGETS = 8;
 
@@ -388,7 +392,11 @@ final class GroupBuilder {
   /** What it has built. It cannot be used afterwards. */
   PartitionGroup complete() {
     temporary.close();
-    return new PartitionGroup(identity(), members(), edges(), external.complete(), files());
+    var group = new PartitionGroup(identity(), members(), edges(), external.complete(), files());
+    if (group.edges() >= MIN_LOGGED_EDGES) {
+      LOG.info("laid out {}", group.describe());
+    }
+    return group;
   }
 
   /**

@@ -52,6 +52,24 @@ public record PartitionGroup(
     return costs;
   }
 
+  /** For a worker's log: the counts that its work follows. */
+  public String describe() {
+    var vertices = members.stream().mapToLong(each -> each.vertices().count()).summaryStatistics();
+    return "%d partitions: %d edges, %d external; %d vertices, at most %d in one; %d sources; %d keys sent, %d received; cost %d; %d MiB, %d on the heap"
+        .formatted(
+            members.size(),
+            edges,
+            members.stream().mapToLong(EdgePartition::externalEdges).sum(),
+            vertices.getSum(),
+            vertices.getMax(),
+            members.stream().mapToLong(EdgePartition::sources).sum(),
+            external.targetBlocks().stream().mapToLong(TargetBlock::keyCount).sum(),
+            members.stream().mapToLong(each -> each.routing().totals()).sum(),
+            costs().values().stream().mapToLong(Long::longValue).sum(),
+            files.all().stream().mapToLong(LocalFile::bytes).sum() >> 20,
+            files.all().stream().mapToLong(LocalFile::heapBytes).sum() >> 20);
+  }
+
   /** About how much of its files is for its members. */
   public long bytesOfMembers() {
     double share =
