@@ -14,6 +14,13 @@ public sealed interface EpochMessage {
   record Begin(EpochPlan plan, long checkpoint) implements EpochMessage {}
 
   /**
+   * Down the tree, just after {@link Begin}: begin to restore your tables, beside the load's steps.
+   *
+   * @param own by worker, its part of the checkpoint
+   */
+  record RestoreEarly(Map<Integer, byte[]> own) implements EpochMessage {}
+
+  /**
    * Down the tree: the next step. Each subtree is sent only its own workers' parts.
    *
    * @param columns the width of the grid that its messages take

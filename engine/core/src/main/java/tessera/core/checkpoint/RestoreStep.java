@@ -124,6 +124,11 @@ public final class RestoreStep implements Step {
   }
 
   @Override
+  public boolean sendsMessages() {
+    return false;
+  }
+
+  @Override
   public byte[] finish(TaskThreads threads) {
     if (lost.isEmpty() && unavailable.isEmpty()) {
       tables.stepDone(List.copyOf(copying));
@@ -170,6 +175,26 @@ public final class RestoreStep implements Step {
 
   private Manifest.SavedFile fileOf(Manifest.Segment segment) {
     return Objects.requireNonNull(files.get(segment.file()));
+  }
+
+  /** The chains whose files are all whole on a worker's own disk. */
+  List<Manifest.Chain> chainsHeldBy(String worker) {
+    return chains.stream()
+        .filter(
+            chain -> chain.segments().stream().allMatch(each -> isWholeOn(worker, fileOf(each))))
+        .toList();
+  }
+
+  private static boolean isWholeOn(String worker, Manifest.SavedFile file) {
+    return file.isStriped()
+        ? file.holders().getFirst().equals(worker)
+        : file.holders().contains(worker);
+  }
+
+  /** Outside any step: restores one chain. Returns false once any copy has been bad or missing. */
+  boolean tryToRestore(Manifest.Chain chain) throws IOException {
+    restore(List.of(chain));
+    return lost.isEmpty() && unavailable.isEmpty() && reader.badCopies.isEmpty();
   }
 
   /** Stops at the first segment that is not found. */

@@ -18,6 +18,11 @@ public interface Step {
       public void run(TaskThreads threads) {}
 
       @Override
+      public boolean sendsMessages() {
+        return false;
+      }
+
+      @Override
       public byte[] finish(TaskThreads threads) {
         return Wire.encode(type, own);
       }
@@ -27,6 +32,15 @@ public interface Step {
         return Wire.combine(type, report, other, combiner);
       }
     };
+  }
+
+  /**
+   * The same on every worker. If false, workers exchange no counts, which on a wide cluster cost
+   * more than a short step's work. {@link #finish} then follows this worker's {@link #run} at once.
+   * It may still ask other workers.
+   */
+  default boolean sendsMessages() {
+    return true;
   }
 
   /** Does the step's work, and sends its messages. Called once, on a task. */

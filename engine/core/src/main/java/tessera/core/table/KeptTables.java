@@ -1,5 +1,6 @@
 package tessera.core.table;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,7 +19,7 @@ import tessera.core.table.partition.TablePartition;
  * need not restore them. Each is marked whenever it equals a checkpoint. It is kept if it can
  * return to the mark of the checkpoint that the next epoch starts from: always after a move, which
  * ends an epoch at a saved barrier, and after a fault if it has logged its commits. Belongs to the
- * task that runs steps.
+ * task that runs steps, or until the restore to an {@code EarlyRestore}.
  */
 public final class KeptTables {
   private record Key(int table, int partition) {}
@@ -28,6 +29,10 @@ public final class KeptTables {
   private final TableMemory memory;
   private final long code;
   private final Map<Key, TablePartition> partitions = new LinkedHashMap<>();
+
+  /** For owned partitions whose keys come from a loaded input: how to make them anew. */
+  private final Map<Key, Supplier<? extends TablePartition>> makers = new HashMap<>();
+
   private final Set<Key> empty = new HashSet<>();
 
   // The checkpoints of the two latest marks. One may be in flight, and the other is then recorded.
@@ -80,6 +85,7 @@ public final class KeptTables {
     if (checkpoint == 0 || (checkpoint != latest && checkpoint != previous)) {
       clear();
     }
+    makers.keySet().removeIf(key -> !owned.test(key.partition));
     int age = checkpoint == latest ? 0 : 1;
     for (var all = partitions.entrySet().iterator(); all.hasNext(); ) {
       var each = all.next();
@@ -89,6 +95,19 @@ public final class KeptTables {
       }
     }
     mark(checkpoint);
+  }
+
+  /** An empty partition in place of one that is still owned, and was not kept. */
+  public Optional<TablePartition> remake(int table, int partition) {
+    Key key = new Key(table, partition);
+    return Optional.ofNullable(partitions.containsKey(key) ? null : makers.get(key))
+        .map(Supplier::get);
+  }
+
+  /** Keeps such a partition, which now equals the checkpoint that the epoch starts from. */
+  public void keep(int table, int partition, TablePartition restored) {
+    restored.mark(undoable);
+    partitions.put(new Key(table, partition), restored);
   }
 
   /** All partitions were just restored from a checkpoint, or pinned for it. */
@@ -111,6 +130,13 @@ public final class KeptTables {
   public void clear() {
     partitions.values().forEach(TablePartition::release);
     partitions.clear();
+  }
+
+  /** As {@link #take}, for one that a later epoch may {@link #remake} before it has loaded. */
+  <P extends TablePartition> P takeRemakable(
+      int table, int partition, Predicate<P> fits, Supplier<P> make) {
+    makers.put(new Key(table, partition), make);
+    return take(table, partition, fits, make);
   }
 
   /** The partition that was kept, if it fits; or else a new one. */

@@ -106,7 +106,7 @@ public final class OwnedTables {
         partition -> {
           if (table.keys() instanceof Keys.Dense(Input<?> input)) {
             DenseKeys keys = ranges.apply(input).keysOf(partition);
-            return kept.<DensePartition>take(
+            return kept.<DensePartition>takeRemakable(
                 table.index(),
                 partition,
                 held -> held.hasKeys(keys),

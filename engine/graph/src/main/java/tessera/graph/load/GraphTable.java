@@ -441,6 +441,11 @@ public final class GraphTable implements KernelInput, KeyRanges {
     }
 
     @Override
+    public boolean sendsMessages() {
+      return false;
+    }
+
+    @Override
     public byte[] finish(TaskThreads threads) {
       return Wire.encode(Inventory.class, inventory(owned));
     }

@@ -29,20 +29,15 @@ import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
- * What a worker knows of a graph's names once it is loaded, and the steps that end every epoch's
+ * What a worker knows of a graph's names once it is loaded, and the step that ends every epoch's
  * load by telling it.
  */
 final class WorkerNames {
-  sealed interface Command {
-    /** Does nothing but answer, since a request may reach a worker in the step before its own. */
-    record Serve() implements Command {}
-
-    /**
-     * Workers learn where the dictionary is, and fetch the names of their hot vertices. They report
-     * which of them are short of disk.
-     */
-    record Locate(Dictionary.Layout layout, Optional<Check> checked) implements Command {}
-  }
+  /**
+   * Workers learn where the dictionary is, and fetch the names of their hot vertices. They report
+   * which of them are short of disk.
+   */
+  private record Locate(Dictionary.Layout layout, Optional<Check> checked) {}
 
   /** Every vertex must have a name at this location, and one that this format can hold. */
   record Check(String location, Output.Format format) {
@@ -78,8 +73,7 @@ final class WorkerNames {
 
   /** In the driver. Returns the workers that are short of disk. */
   static int[] announce(Steps steps, Dictionary.Layout layout, Optional<Check> checked) {
-    steps.run(Wire.encode(Command.class, new Command.Serve()), Map.of());
-    byte[] locate = Wire.encode(Command.class, new Command.Locate(layout, checked));
+    byte[] locate = Wire.encode(Locate.class, new Locate(layout, checked));
     return Wire.decode(int[].class, steps.run(locate, Map.of()));
   }
 
@@ -92,37 +86,39 @@ final class WorkerNames {
   }
 
   Step step(Placement placement, int worker, byte[] common) {
-    Command command = Wire.decode(Command.class, common);
+    Locate locate = Wire.decode(Locate.class, common);
     return new Step() {
       @Override
       public void run(TaskThreads threads) throws IOException {
-        if (command instanceof Command.Locate locate) {
-          endWaiting();
-          fetching = null;
-          Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
-          var copies = new Speller.Copies(files, placement.machines().get(worker).heapBytes());
-          located = new Located(locate.layout, copies, nearNamesOf(locate.layout), worker);
-          int[] partitions =
-              locate.checked.isPresent() ? placement.partitionsOf(worker) : new int[0];
-          try {
-            threads.forEach(
-                partitions.length,
-                (thread, item) ->
-                    spellAll(edges.keysOf(partitions[item]), locate.checked.orElseThrow(), thread));
-            threads.forEach(1, (thread, _) -> nameHotVertices(thread));
-          } catch (Dictionary.NoSuchId missing) {
-            throw new BadInputException(
-                "%s: has no name for the vertex %s"
-                    .formatted(
-                        locate.checked.map(Check::location).orElse(edges.name()),
-                        Long.toUnsignedString(missing.id)));
-          }
+        endWaiting();
+        fetching = null;
+        Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
+        var copies = new Speller.Copies(files, placement.machines().get(worker).heapBytes());
+        located = new Located(locate.layout, copies, nearNamesOf(locate.layout), worker);
+        int[] partitions = locate.checked.isPresent() ? placement.partitionsOf(worker) : new int[0];
+        try {
+          threads.forEach(
+              partitions.length,
+              (thread, item) ->
+                  spellAll(edges.keysOf(partitions[item]), locate.checked.orElseThrow(), thread));
+          threads.forEach(1, (thread, _) -> nameHotVertices(thread));
+        } catch (Dictionary.NoSuchId missing) {
+          throw new BadInputException(
+              "%s: has no name for the vertex %s"
+                  .formatted(
+                      locate.checked.map(Check::location).orElse(edges.name()),
+                      Long.toUnsignedString(missing.id)));
         }
       }
 
       @Override
       public byte[] answer(byte[] request) {
         return WorkerNames.this.answer(request);
+      }
+
+      @Override
+      public boolean sendsMessages() {
+        return false;
       }
 
       @Override

@@ -84,6 +84,11 @@ final class Barrier {
     issue(_ -> new EpochMessage.Begin(plan, checkpoint), done);
   }
 
+  /** Just after {@link #begin}. Nothing answers it. */
+  void restoreEarly(Map<Integer, byte[]> own) {
+    streams.send(CommandTree.ROOT, new EpochMessage.RestoreEarly(own));
+  }
+
   /** Runs one step. */
   void run(
       EpochMessage.StepKind kind,

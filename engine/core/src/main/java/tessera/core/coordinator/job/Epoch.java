@@ -206,6 +206,7 @@ final class Epoch {
       case DriverMessage.Begin _ -> {
         driverPlace = "loading";
         barrier.begin(checkpoints.state.restoring().id(), logging("joining", this::stepDone));
+        restoreEarly();
       }
       case DriverMessage.OpenTable open ->
           send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest())));
@@ -302,6 +303,18 @@ final class Epoch {
         checkpoints.dataset.liveHolders(),
         /* checksKeys= */ !checkpoints.hasRestored(),
         checkpoints.state.mayOpenRuns());
+  }
+
+  /** Most workers have nothing to load. A serving job's undo their rounds instead. */
+  private void restoreEarly() {
+    if (rebalancing.hasInputToFetch()) {
+      RestorePlan whole = planOf(chain -> !chain.isInput());
+      Map<Integer, byte[]> own = whole.nextCommands();
+      // Otherwise some chain may have been cut in two.
+      if (!own.isEmpty() && whole.isAllOrdered()) {
+        barrier.restoreEarly(own);
+      }
+    }
   }
 
   /** A step runs without a checkpoint too, and then leaves the tables empty. */

@@ -484,7 +484,7 @@ final class Rebalancing {
   }
 
   /** A serving job's input is in its checkpoints. */
-  private boolean hasInputToFetch() {
+  boolean hasInputToFetch() {
     return !metadata.job().serves()
         && metadata.inputs.get().filter(inputs -> inputs.loaded().isEmpty()).isEmpty();
   }

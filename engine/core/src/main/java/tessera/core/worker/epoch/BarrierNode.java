@@ -64,6 +64,8 @@ final class BarrierNode {
     return switch (message) {
       case Command(long step, int columns, StepKind kind, int input, byte[] common, var own) ->
           new Command(step, columns, kind, input, common, tree.within(child, own));
+      case EpochMessage.RestoreEarly(var own) ->
+          new EpochMessage.RestoreEarly(tree.within(child, own));
       case Save save ->
           new Save(
               save.checkpoint(),

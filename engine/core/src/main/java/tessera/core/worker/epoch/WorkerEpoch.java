@@ -1,57 +1,29 @@
 package tessera.core.worker.epoch;
 
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tessera.api.Input;
+import tessera.api.Violation;
 import tessera.core.checkpoint.CheckpointParticipant;
-import tessera.core.checkpoint.RestoreStep;
-import tessera.core.input.LocalFile;
-import tessera.core.input.MemoryCheck;
-import tessera.core.job.Declarations;
 import tessera.core.job.Outline;
-import tessera.core.kernel.KernelInput;
-import tessera.core.kernel.RoundRunner;
-import tessera.core.kernel.kept.KeepStep;
-import tessera.core.kernel.output.PartFactory;
-import tessera.core.kernel.output.Receipts;
-import tessera.core.listing.InputVolumes;
-import tessera.core.published.RowCollector;
-import tessera.core.published.ShardReader;
-import tessera.core.published.WriteStep;
 import tessera.core.rpc.Peers;
-import tessera.core.rpc.RequestClient;
 import tessera.core.rpc.Streams;
-import tessera.core.saved.WorkerParts;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.RemoteReads;
 import tessera.core.shuffle.Shuffle;
 import tessera.core.shuffle.StepShuffle;
 import tessera.core.spi.Environment;
-import tessera.core.stage.Stage;
-import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
-import tessera.core.store.Manifest;
 import tessera.core.store.WorkerStore;
-import tessera.core.table.KeptTables;
-import tessera.core.table.KeyRanges;
-import tessera.core.table.partition.TablePartition;
 import tessera.core.task.Scope;
 import tessera.core.task.TaskQueue;
 import tessera.core.task.Ticks;
@@ -61,11 +33,8 @@ import tessera.protocol.EpochMessage.Report;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Failure;
 import tessera.protocol.HotKey;
-import tessera.protocol.JobSpec;
 import tessera.protocol.Message;
 import tessera.protocol.Payload;
-import tessera.protocol.Placement;
-import tessera.protocol.Wire;
 import tessera.protocol.spi.Network.Connection;
 import tessera.protocol.spi.Scheduler;
 
@@ -79,14 +48,7 @@ public final class WorkerEpoch {
   private static final int HOT_KEYS_REPORTED = 5;
   private static final int HOT_KEY_TICKS = 2 * Ticks.PER_SECOND;
 
-  /**
-   * A load needs room, so a batch job frees tables of more than this fraction of the heap first.
-   */
-  private static final int KEPT_HEAP_FRACTION = 4;
-
   private final Environment environment;
-  private final WorkerStore store;
-  private final RequestClient requests;
   private final long epoch;
   private final CompletableFuture<Optional<CachedInputs>> inherited;
   private final EpochContext context;
@@ -130,10 +92,8 @@ public final class WorkerEpoch {
       CompletableFuture<Optional<CachedInputs>> inherited,
       Consumer<Failure> onFailure) {
     this.environment = environment;
-    this.store = store;
     this.epoch = epoch;
     this.inherited = inherited;
-    requests = peers.requests;
     Scope scope = new Scope(environment.scheduler(), failure -> onFailure.accept(causeOf(failure)));
     context =
         new EpochContext(scope, new Streams(peers, plan, epoch, self, this::receive), plan, self);
@@ -141,7 +101,7 @@ public final class WorkerEpoch {
     barrierNode = new BarrierNode(context);
     vote = new QuietRoundVote(context);
     checkpoints = new CheckpointParticipant(context, store, environment.scheduler(), onFailure);
-    tables = new WorkerTables();
+    tables = new WorkerTables(environment, context, store, peers.requests, checkpoints, epoch);
     reads = new RemoteReads(context, tables::answer);
     shuffle = new Shuffle(context, reads);
     moves = new MoveParticipant(context, tables::inputs);
@@ -193,8 +153,7 @@ public final class WorkerEpoch {
     context.scope().abort();
     checkpoints.close();
     CompletableFuture<?> ended = context.scope().ended();
-    return ended.thenCombine(
-        inherited, (_, kept) -> Optional.ofNullable(tables.cached).or(() -> kept));
+    return ended.thenCombine(inherited, (_, kept) -> tables.cached().or(() -> kept));
   }
 
   private void receive(int sender, EpochMessage message, Payload payload) {
@@ -211,6 +170,10 @@ public final class WorkerEpoch {
           checkpoints.warm();
         }
         commands.add(_ -> runStep(command));
+      }
+      case EpochMessage.RestoreEarly early -> {
+        barrierNode.passDown(early);
+        commands.add(_ -> tables.restoreEarly(early));
       }
       case EpochMessage.Save save -> {
         barrierNode.passDown(save);
@@ -249,8 +212,8 @@ public final class WorkerEpoch {
 
   private void begin(long checkpoint) throws IOException {
     environment.files().preferHosts(StorageNeighbours.of(context.plan(), context.self()));
-    tables.takeOver(checkpoint);
-    byte[] outline = Outline.of(Objects.requireNonNull(tables.cached).job()).report();
+    tables.takeOver(context.scope().await(inherited), checkpoint, reads);
+    byte[] outline = Outline.of(tables.cached().orElseThrow().job()).report();
     report(new Report(0, outline, 0, 0, context.self(), 0, 0), Outline::combine);
   }
 
@@ -327,8 +290,12 @@ public final class WorkerEpoch {
 
     activity = stepShuffle::receivingActivity;
     costs.bytesSent += bytesSent;
+    if (!step.sendsMessages() && bytesSent > 0) {
+      throw new Violation(step.getClass().getSimpleName() + " has sent a message");
+    }
     // A round that was expected to be quiet first asks if it was.
-    if (command.kind() == EpochMessage.StepKind.QUIET_ROUND && !vote.vote(bytesSent > 0)) {
+    if (!step.sendsMessages()
+        || (command.kind() == EpochMessage.StepKind.QUIET_ROUND && !vote.vote(bytesSent > 0))) {
       stepShuffle.closeUnused();
     } else {
       costs.bytesReceived += stepShuffle.complete();
@@ -377,269 +344,5 @@ public final class WorkerEpoch {
   /** Whatever a kernel threw after a local file failed, it is the file that is at fault. */
   private Failure causeOf(Failure failure) {
     return failure.isViolation() ? failure : tables.diskFailure().map(Failure::of).orElse(failure);
-  }
-
-  /**
-   * One worker's tables in one epoch, and the steps that work on them. They come in three stages:
-   * the epoch's beginning brings the {@link CachedInputs}, loading fills their inputs, and the
-   * restore makes the {@link RoundRunner} that rounds change.
-   *
-   * <p>Only the task that runs commands changes this state. Any thread may read it.
-   */
-  private final class WorkerTables {
-
-    private final Placement placement = context.plan().placement();
-
-    private final Receipts receipts =
-        new Receipts(
-            environment.files(),
-            Stage.hash(0, Wire.encode(JobSpec.class, context.plan().spec())),
-            context.plan().loadEpoch());
-    private volatile @Nullable CachedInputs cached;
-    private volatile WorkerParts.@Nullable InEpoch parts;
-    private volatile @Nullable Step loading;
-    private volatile @Nullable RoundRunner runner;
-    private Optional<RowCollector> published = Optional.empty();
-    private final List<Runnable> uncopied = new ArrayList<>();
-    private boolean inputsWereKept;
-    private long startingCheckpoint;
-    private ByteArrayOutputStream sentAhead = new ByteArrayOutputStream();
-
-    /** Waits for the previous epoch to let go, and keeps what this one can use. */
-    void takeOver(long checkpoint) throws IOException {
-      Optional<CachedInputs> earlier = context.scope().await(inherited);
-      cached = CachedInputs.carriedInto(context.plan(), epoch, earlier, environment);
-      startingCheckpoint = checkpoint;
-      kept().revertTo(checkpoint, partition -> placement.ownerOf(partition) == context.self());
-      long heapBytes = placement.machines().get(context.self()).heapBytes();
-      if (!inputs().isEmpty()
-          && cached.job().allServices().isEmpty()
-          && kept().bytes() > heapBytes / KEPT_HEAP_FRACTION) {
-        kept().clear();
-      }
-      inputsWereKept = earlier.filter(kept -> kept.canBeKeptFor(context.plan())).isPresent();
-      var nodes =
-          new ShardReader.Nodes(
-              environment.scheduler(),
-              context.scope(),
-              store,
-              requests,
-              context.plan().controller());
-      parts = cached.parts().enter(context, reads, nodes);
-      inputs().forEach(input -> input.connect(nodes));
-    }
-
-    Step stepFor(EpochMessage.Command command) throws IOException {
-      byte[] own = ownBytes(command);
-      return switch (command.kind()) {
-        case SEND_AHEAD -> Step.reporting(Boolean.class, true, Boolean::logicalAnd);
-
-        case LOAD -> {
-          Step step =
-              inputs().get(command.input()).step(placement, context.self(), command.common(), own);
-          loading = step;
-          yield step;
-        }
-        case RESTORE -> {
-          // A large checkpoint takes several steps.
-          RoundRunner filled = runner == null ? newRunner() : runner();
-          yield new RestoreStep(
-              context, store, targetOf(filled, Wire.decode(Boolean.class, command.common())), own);
-        }
-        case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
-        case SHARE -> runner().share(command.input(), command.common());
-        case ATTACH -> attach(command.input(), Wire.decode(Boolean.class, command.common()));
-        case SAVE_INPUT -> {
-          Step step = parts().step(command.common(), own);
-          loading = step;
-          yield step;
-        }
-        case FETCH_INPUT -> new RestoreStep(context, store, parts(), own);
-        case COMPARE_VOLUMES -> InputVolumes.step(environment.files(), command.common());
-        case KEEP ->
-            KeepStep.of(
-                runner().keeper(), context, checkpoints, environment.disk(), command.common());
-        case FIND_SCHEMA -> published.orElseThrow().schemaStep();
-        case WRITE_TABLE ->
-            new WriteStep(
-                published.orElseThrow(), checkpoints, environment.output(), command.common());
-      };
-    }
-
-    /** What a command tells this worker alone, after whatever was sent ahead of it. */
-    private byte[] ownBytes(EpochMessage.Command command) {
-      byte[] own = command.own().getOrDefault(context.self(), new byte[0]);
-      if (command.kind() == EpochMessage.StepKind.SEND_AHEAD) {
-        sentAhead.writeBytes(own);
-      } else if (sentAhead.size() > 0) {
-        sentAhead.writeBytes(own);
-        own = sentAhead.toByteArray();
-        sentAhead = new ByteArrayOutputStream();
-      }
-      return own;
-    }
-
-    /** How one of the inputs' local files has failed, if any has. */
-    Optional<LocalFile.DiskException> diskFailure() {
-      return Optional.ofNullable(cached).flatMap(held -> held.localFiles().failure());
-    }
-
-    /** What the worker is doing in a step that cannot say so itself. */
-    Activity activityFor(EpochMessage.Command command) {
-      return Activity.of(
-          switch (command.kind()) {
-            case LOAD -> "loading " + inputs().get(command.input()).name();
-            case SEND_AHEAD -> "loading";
-            case SAVE_INPUT -> "saving its input";
-            case RESTORE, FETCH_INPUT -> "restoring";
-            case ROUND, QUIET_ROUND, SHARE, ATTACH -> "starting";
-            case COMPARE_VOLUMES -> "checking input";
-            case KEEP -> "keeping";
-            case FIND_SCHEMA, WRITE_TABLE -> "publishing";
-          });
-    }
-
-    byte[] answer(EpochMessage.RemoteRead read) {
-      byte[] request = read.request();
-      if (read.ofSavedInput()) {
-        return parts().answer(request);
-      }
-      RoundRunner restored = runner;
-      if (restored != null && read.step() == 0) {
-        return restored.answer(request);
-      }
-      Step step = loading;
-      return step == null ? new byte[0] : step.answer(request);
-    }
-
-    void save(EpochMessage.Save save) {
-      List<Snapshot> snapshots = new ArrayList<>();
-      // Rewrites go first: their positions are in the chains as the last checkpoint left them.
-      for (var rewrite : save.rewrites().getOrDefault(context.self(), List.of())) {
-        snapshots.add(
-            rewrite.table() >= Manifest.FIRST_INPUT_TABLE
-                ? parts().rewrite(rewrite)
-                : runner().rewrite(rewrite.table(), rewrite.partition(), rewrite.position()));
-      }
-      snapshots.addAll(parts().snapshots());
-      snapshots.addAll(runner().snapshot());
-      kept().mark(save.checkpoint());
-      receipts.saved(save.checkpoint());
-      // Tables that hold nothing from outside clients could be computed again.
-      boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
-      checkpoints.save(save, snapshots, replaceable, kept().readsInPlace());
-    }
-
-    /** The bytes that each table holds here, roughly, by name. */
-    Map<String, Long> withBytesOfInputs(Map<String, Long> mutable) {
-      Map<String, Long> bytes = new TreeMap<>(mutable);
-      inputs().forEach(input -> bytes.merge(input.name(), input.bytes(), Long::sum));
-      return bytes;
-    }
-
-    Map<String, Long> mutableBytes() {
-      return Optional.ofNullable(runner).map(RoundRunner::bytes).orElse(Map.of());
-    }
-
-    /** The keys that this worker updates most, directly and through input tables. */
-    Stream<HotKey> hotKeys() {
-      return Stream.concat(
-          Stream.ofNullable(runner).flatMap(changing -> changing.hotKeys().stream()),
-          inputs().stream().flatMap(input -> input.hotKeys().stream()));
-    }
-
-    private RestoreStep.Target targetOf(RoundRunner runner, boolean lastStep) {
-      return new RestoreStep.Target() {
-        @Override
-        public boolean lacks(int table, int partition) {
-          return kept().lacks(table, partition) || runner.awaitsKeys(table);
-        }
-
-        @Override
-        public Optional<TablePartition> opener(int table, int partition) {
-          return Optional.of(kept().partition(table, partition));
-        }
-
-        @Override
-        public void stepDone(List<Runnable> copying) {
-          uncopied.addAll(copying);
-          if (lastStep) {
-            TaskQueue copier = new TaskQueue(context.scope(), "copy", 1);
-            uncopied.forEach(piece -> copier.add(_ -> piece.run()));
-            uncopied.clear();
-            kept().mark(startingCheckpoint);
-            receipts.restored(startingCheckpoint, epoch);
-          }
-        }
-
-        @Override
-        public void restore(int table, int partition, InputStream segment) throws IOException {
-          runner.restore(table, partition, segment);
-        }
-
-        @Override
-        public void checkKeys(int table, int partition) {
-          runner.checkKeys(table, partition);
-        }
-      };
-    }
-
-    private RoundRunner newRunner() {
-      loading = null;
-      CachedInputs held = Objects.requireNonNull(cached);
-      if (!held.inputs().isEmpty() && !inputsWereKept) {
-        // Loading is over. A survivor has loaded little, and would only have to take the memory
-        // again.
-        environment.scheduler().releaseMemory();
-      }
-      requireMemory(held);
-      Declarations job = held.job();
-      published = job.published().map(_ -> new RowCollector(context, environment.disk()));
-      var parts =
-          new PartFactory(
-              environment, held.written(), receipts, job.allOutputs(), placement.partitions());
-      runner =
-          new RoundRunner(job, placement, context.self(), held.inputs(), parts, published, kept());
-      return runner();
-    }
-
-    private Step attach(int input, boolean fresh) throws IOException {
-      loading = null;
-      requireMemory(Objects.requireNonNull(cached));
-      runner = runner().attach(input, fresh);
-      return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
-    }
-
-    private void requireMemory(CachedInputs held) {
-      long bytes = 0;
-      long undividedBytes = 0;
-      for (Input<?> input : held.job().allInputs()) {
-        long bytesPerKey = held.job().denseBytesPerKey(input);
-        for (KeyRanges keys : held.inputs().get(input.index()).keys().stream().toList()) {
-          for (int partition : placement.partitionsOf(context.self())) {
-            bytes += bytesPerKey * keys.keysOf(partition).count() + keys.requiredBytes(partition);
-            undividedBytes = Math.max(undividedBytes, keys.undividedBytes(partition));
-          }
-        }
-      }
-      MemoryCheck.requireWithHub(placement, context.self(), bytes, undividedBytes);
-    }
-
-    private List<KernelInput> inputs() {
-      CachedInputs held = cached;
-      return held == null ? List.of() : held.inputs();
-    }
-
-    private KeptTables kept() {
-      return Objects.requireNonNull(cached).tables();
-    }
-
-    private WorkerParts.InEpoch parts() {
-      return Objects.requireNonNull(parts, "no parts before the epoch has begun");
-    }
-
-    private RoundRunner runner() {
-      return Objects.requireNonNull(runner, "no tables before the restore");
-    }
   }
 }
