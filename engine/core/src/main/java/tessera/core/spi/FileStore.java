@@ -344,5 +344,8 @@ public interface FileStore {
   interface Reader extends Closeable {
     /** Reads {@code length} bytes, fewer only at the end of the file, and returns how many. */
     int read(long position, byte[] into, int offset, int length) throws IOException;
+
+    /** A hint that the file's start, and then this stretch, are about to be read in order. */
+    default void expect(long from, long to) {}
   }
 }

@@ -178,7 +178,7 @@ public final class HdfsFiles implements FileStore {
 
   @Override
   public Reader open(String location) throws IOException {
-    return at(location, HdfsReader::new);
+    return at(location, HdfsReader::open);
   }
 
   @Override

@@ -12,18 +12,13 @@ import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.slf4j.LoggerFactory;
 import tessera.formats.remote.InterruptibleCall;
-import tessera.formats.remote.ReadAhead;
+import tessera.formats.remote.ParallelRanges;
 
-/** Reads a file, and opens it afresh whenever its DataNode falls silent or turns slow. */
-final class HdfsReader extends ReadAhead {
-  /** Below half of G1's smallest region, and still in the cache when it is parsed. */
-  private static final int FETCH_BYTES = 480 << 10;
-
-  /**
-   * A stream makes the DataNode send on to the end of the block, which a short read would waste.
-   */
-  private static final int STREAMED_BYTES = 1 << 16;
-
+/**
+ * Fetches ranges of a file, several at once, and opens it afresh whenever a DataNode falls silent or
+ * turns slow. A stream that is read only by position holds no connection, so none is ever closed.
+ */
+final class HdfsReader implements ParallelRanges.Source {
   private static final int ATTEMPTS = 8;
 
   /** After this long a worker gives up on a block, if the job has another that could read it. */
@@ -31,10 +26,7 @@ final class HdfsReader extends ReadAhead {
 
   private final HdfsConnection hdfs;
   private final String path;
-  private Opened opened;
-
-  /** The DataNodes that hold the bytes being fetched, looked up only if the fetch stalls. */
-  private BlockHolders holders = BlockHolders.UNKNOWN;
+  private volatile Opened latest;
 
   /** An open stream, with the suspects and the slow machines that were known when it was opened. */
   private record Opened(
@@ -48,70 +40,86 @@ final class HdfsReader extends ReadAhead {
     }
 
     byte[] read(long position, int length, byte[] into) throws IOException {
-      if (length < STREAMED_BYTES && (position == 0 || position != stream.getPos())) {
-        stream.readFully(position, into, 0, length);
-      } else {
-        stream.seek(position);
-        stream.readFully(into, 0, length);
-      }
+      stream.readFully(position, into, 0, length);
       return into;
     }
   }
 
-  HdfsReader(HdfsConnection hdfs, String path) throws IOException {
+  static ParallelRanges open(HdfsConnection hdfs, String path) throws IOException {
     Opened first = Opened.open(hdfs, path);
-    super(first.bytes(), FETCH_BYTES);
+    return ParallelRanges.startingSlowly(first.bytes(), new HdfsReader(hdfs, path, first));
+  }
+
+  private HdfsReader(HdfsConnection hdfs, String path, Opened first) {
     this.hdfs = hdfs;
     this.path = path;
-    opened = first;
+    latest = first;
   }
 
   @Override
-  protected byte[] fetch(long position, int length, byte[] spare) throws IOException {
-    holders = BlockHolders.UNKNOWN;
-    long startNanos = System.nanoTime();
+  public byte[] fetch(long position, int length, byte[] spare) throws IOException {
+    Fetch fetch = new Fetch(position, length);
     for (int attempt = 1; ; attempt++) {
-      Opened current = opened;
+      Opened opened = latest;
       byte[] into = attempt == 1 ? spare : new byte[spare.length];
       try {
         if (attempt == ATTEMPTS) {
-          return InterruptibleCall.await(() -> current.read(position, length, into));
+          return InterruptibleCall.await(() -> opened.read(position, length, into));
         }
-        checkForSlowMachine();
+        checkForSlowMachine(opened);
         return InterruptibleCall.await(
-            () -> current.read(position, length, into),
-            () -> checkHolders(position, length, startNanos));
+            () -> opened.read(position, length, into), () -> checkHolders(opened, fetch));
       } catch (RestartTransferException e) {
-        LoggerFactory.getLogger(HdfsReader.class)
-            .warn("{}; opening {} again", e.getMessage(), path);
-        close();
-        opened = InterruptibleCall.await(() -> Opened.open(hdfs, path));
-        if (opened.bytes() != current.bytes()) {
-          throw new IOException(path + " changed while it was read");
-        }
+        replace(opened, e);
       }
     }
   }
 
-  @Override
-  public void close() {
-    // Closing waits for a read that was given up.
-    InterruptibleCall.detach(opened.stream());
+  /** The fetches that wait for one DataNode all come here, and the first acts for the others. */
+  @SuppressWarnings("ReferenceEquality")
+  private synchronized void replace(Opened old, RestartTransferException why) throws IOException {
+    if (latest == old) {
+      LoggerFactory.getLogger(HdfsReader.class)
+          .warn("{}; opening {} again", why.getMessage(), path);
+      Opened fresh = InterruptibleCall.await(() -> Opened.open(hdfs, path));
+      if (fresh.bytes() != old.bytes()) {
+        throw new IOException(path + " changed while it was read");
+      }
+      latest = fresh;
+    }
   }
 
-  /** The stream's lock is held while it reads, so it cannot be asked which DataNode that is. */
-  private void checkForSlowMachine() throws RestartTransferException {
+  private void checkForSlowMachine(Opened opened) throws RestartTransferException {
     List<String> slowHosts = hdfs.slowHosts();
     if (!slowHosts.isEmpty() && !slowHosts.equals(opened.slowHosts())) {
       throw new RestartTransferException("the slow machines are now " + slowHosts);
     }
   }
 
-  private void checkHolders(long position, int length, long startNanos) throws IOException {
-    checkForSlowMachine();
-    if (holders.all().isEmpty()) {
-      holders = InterruptibleCall.await(() -> hdfs.holdersOf(path, position, length));
+  /** A range that is being fetched. */
+  private final class Fetch {
+    final long startNanos = System.nanoTime();
+    private final long position;
+    private final int length;
+    private BlockHolders holders = BlockHolders.UNKNOWN;
+
+    Fetch(long position, int length) {
+      this.position = position;
+      this.length = length;
     }
+
+    /** The DataNodes that hold it, which are looked up only if it stalls. */
+    BlockHolders holders() throws IOException {
+      if (holders.all().isEmpty()) {
+        holders = InterruptibleCall.await(() -> hdfs.holdersOf(path, position, length));
+      }
+      return holders;
+    }
+  }
+
+  private void checkHolders(Opened opened, Fetch fetch) throws IOException {
+    checkForSlowMachine(opened);
+    BlockHolders holders = fetch.holders();
     SuspectDataNodes suspects = hdfs.suspects;
     PreferredDataNodes near = hdfs.preferred;
     Set<DatanodeInfo> silent = holders.that(suspects.current()::contains);
@@ -120,7 +128,7 @@ final class HdfsReader extends ReadAhead {
     boolean onlyLocal =
         holders.canDoWith(local)
             && local.stream().noneMatch(silent::contains)
-            && System.nanoTime() - startNanos < SuspectDataNodes.PATIENCE_WITH_THE_LOCAL.toNanos();
+            && System.nanoTime() - fetch.startNanos < SuspectDataNodes.PATIENCE_WITH_THE_LOCAL.toNanos();
     suspects.ask(onlyLocal ? local : holders.all());
     if (holders.confinedTo(silent).isEmpty()) {
       // Opening again can help only if the order of the copies would be another.

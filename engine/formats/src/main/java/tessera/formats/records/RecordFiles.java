@@ -112,7 +112,7 @@ public record RecordFiles(FileStore files) {
     BadRecordLog log = new BadRecordLog(split);
     int checksum;
     Optional<OpenSplit> pinned = openVersion(split);
-    try (OpenSplit input = pinned.isPresent() ? pinned.get() : open(split)) {
+    try (OpenSplit input = pinned.isPresent() ? pinned.get() : open(split, endOfReads(split))) {
       input.verifying(() -> FormatDetection.of(input).read(input, sink, log));
       checksum = input.checksum();
     } catch (IOException | BadInputException e) {
@@ -201,9 +201,17 @@ public record RecordFiles(FileStore files) {
   }
 
   OpenSplit open(Split split) throws IOException {
+    return open(split, firstRead(split));
+  }
+
+  private OpenSplit open(Split split, long endOfReads) throws IOException {
     long fileBytes = unchanged(split).bytes();
     try {
-      return new OpenSplit(split, files.open(split.location()), fileBytes, files);
+      FileStore.Reader reader = files.open(split.location());
+      if (endOfReads > firstRead(split)) {
+        reader.expect(firstRead(split), endOfReads);
+      }
+      return new OpenSplit(split, reader, fileBytes, files);
     } catch (NoSuchFileException _) {
       throw Scan.missing(split.location());
     } catch (AccessDeniedException _) {

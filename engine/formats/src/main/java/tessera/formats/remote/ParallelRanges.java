@@ -7,7 +7,7 @@ import java.util.concurrent.Future;
 import tessera.core.spi.FileStore;
 
 /**
- * A file in a store where one connection is slower than a parser. While a stretch of it is read in
+ * A file in a store where one connection is slower than a parser, or is at times. While a stretch of it is read in
  * order, several requests for what follows are in flight. A stretch is one that the caller has
  * announced, one large read, or the rest of a file that has long been read in order. All other
  * reads go to a plain {@link ReadAhead}.
@@ -55,6 +55,9 @@ public final class ParallelRanges implements FileStore.Reader {
   /** Arrays of {@link #MOST_BYTES} that no request uses any more. */
   private final Deque<byte[]> spares = new ArrayDeque<>();
 
+  /** How far ahead of the reader the requests may be. It grows with what has been read. */
+  private int inFlight;
+
   // What is left to request of the stretch.
   private long next;
   private long end;
@@ -66,6 +69,19 @@ public final class ParallelRanges implements FileStore.Reader {
   private long runEnd;
 
   public ParallelRanges(long fileBytes, Source source) {
+    this(fileBytes, source, BYTES_IN_FLIGHT);
+  }
+
+  /**
+   * For a store that answers at once. Little is fetched ahead until the reader has shown that it
+   * goes on, so one that only takes a sample wastes little.
+   */
+  public static ParallelRanges startingSlowly(long fileBytes, Source source) {
+    return new ParallelRanges(fileBytes, source, 2 * FIRST_BYTES);
+  }
+
+  private ParallelRanges(long fileBytes, Source source, int firstInFlight) {
+    inFlight = firstInFlight;
     this.fileBytes = fileBytes;
     this.source = source;
     plain =
@@ -81,6 +97,7 @@ public final class ParallelRanges implements FileStore.Reader {
   }
 
   /** Begins to fetch the start of the file, and a stretch that is about to be read in order. */
+  @Override
   public void expect(long from, long to) {
     if (fileBytes > 0 && head.isEmpty()) {
       head.add(
@@ -122,6 +139,7 @@ public final class ParallelRanges implements FileStore.Reader {
         spares.add(passed.bytes.resultNow());
       }
       passed.bytes.cancel(true);
+      inFlight = Math.min(BYTES_IN_FLIGHT, inFlight + 2 * passed.length);
     }
     requestMore();
     return copy(ranges.getFirst(), position, into, offset, wanted);
@@ -153,7 +171,7 @@ public final class ParallelRanges implements FileStore.Reader {
 
   private void requestMore() {
     while (next < end
-        && (ranges.isEmpty() || next + nextBytes - ranges.getFirst().start <= BYTES_IN_FLIGHT)) {
+        && (ranges.size() < 2 || next + nextBytes - ranges.getFirst().start <= inFlight)) {
       ranges.add(request(next, (int) Math.min(nextBytes, end - next)));
       next = ranges.getLast().end();
       nextBytes = Math.min(mostBytes, nextBytes + nextBytes / 2);

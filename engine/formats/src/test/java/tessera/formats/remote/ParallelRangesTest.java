@@ -71,6 +71,20 @@ class ParallelRangesTest {
   }
 
   @Test
+  void readerThatStartsSlowlyWastesLittleOfASampleAndNothingOfAWholeStretch() throws IOException {
+    for (int wanted : new int[] {70 << 20, 1 << 17}) {
+      fetchedBytes.set(0);
+      try (ParallelRanges reader = ParallelRanges.startingSlowly(FILE.length, this::fetch)) {
+        reader.expect(0, 70 << 20);
+        for (int position = 0; position < wanted; position += 1 << 17) {
+          requireRead(reader, position, 1 << 17);
+        }
+      }
+      assertThat(fetchedBytes.get()).isBetween((long) wanted, Math.max(wanted, 2L << 20));
+    }
+  }
+
+  @Test
   void rangeThatFailsIsReportedAndAskedForAgain() throws IOException {
     AtomicBoolean down = new AtomicBoolean(true);
     ParallelRanges.Source failing =
