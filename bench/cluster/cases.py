@@ -38,6 +38,7 @@ SLOW_FROM = {"": "starting", "-mid": "in-round-15", "-output": "in-output"}
 THREE = ("disk", "link", "slow")
 FAULTS |= {kind + suffix: (kind, point) for kind in (*THREE, "delay", "three") for suffix, point in SLOW_FROM.items()}
 FAULTS |= {f"{kind}-intermittent": (f"{kind}-intermittent", "starting") for kind in (*THREE, "delay")}
+FAULTS |= {f"death-at-{second}": ("die", f"at-{second}") for second in range(5, 600, 5)}
 # The same on the leading controller, for the whole job.
 FAULTS |= {f"leader-{name}": (name, "starting") for kind in (*THREE, "delay") for name in (kind, f"{kind}-intermittent")}
 
@@ -52,7 +53,7 @@ class Case:
     def __init__(self, machine, table, number, text):
         words = re.fullmatch(r"(\w+)(?:\.parquet)?(?:\.store)?(?::(\d+[KM]))?(?:/(\d+))?(?:\+([\w-]+))?(?:@(\d+))?", text)
         if not words or words[1] not in WORKLOADS or words[4] not in (None, "chaos", "churn", "outside", *FAULTS):
-            raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +churn, +outside or one of {tuple(FAULTS)}")
+            raise SystemExit(f"{text}: expected one of {WORKLOADS}, and perhaps +chaos, +churn, +outside or another fault of README.md")
         self.machine, self.workload, self.fault = machine, words[1], words[4]
         self.on_leader = self.fault == "controller" or (self.fault or "").startswith("leader-")
         self.parquet, self.ids = ".parquet" in text, "text" if "urls" in (WEB | CRAWL | {"sites": ROWS}).get(self.workload, []) else "numbers"

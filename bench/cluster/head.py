@@ -109,7 +109,8 @@ class Head:
         if case.fault != "controller":
             for leader in leaders:
                 points.reach(f"{name}/leading-{leader}")
-        for second in churn.seconds(case.deadline) if case.fault == "churn" else []:
+        timed = {int(strike.point[3:]) for strike in case.strikes() if strike.point.startswith("at-")}
+        for second in churn.seconds(case.deadline) if case.fault == "churn" else timed:
             later(second, points.reach, f"{name}/at-{second}")
         events = self.run_job(name, case.job(), case.deadline, lambda events: self.follow(case, events, leaders))
         points.reach(f"{name}/ended")
