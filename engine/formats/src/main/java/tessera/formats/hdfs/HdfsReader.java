@@ -15,8 +15,9 @@ import tessera.formats.remote.InterruptibleCall;
 import tessera.formats.remote.ParallelRanges;
 
 /**
- * Fetches ranges of a file, several at once, and opens it afresh whenever a DataNode falls silent or
- * turns slow. A stream that is read only by position holds no connection, so none is ever closed.
+ * Fetches ranges of a file, several at once, and opens it afresh whenever a DataNode falls silent
+ * or turns slow. A stream that is read only by position holds no connection, so none is ever
+ * closed.
  */
 final class HdfsReader implements ParallelRanges.Source {
   private static final int ATTEMPTS = 8;
@@ -128,7 +129,8 @@ final class HdfsReader implements ParallelRanges.Source {
     boolean onlyLocal =
         holders.canDoWith(local)
             && local.stream().noneMatch(silent::contains)
-            && System.nanoTime() - fetch.startNanos < SuspectDataNodes.PATIENCE_WITH_THE_LOCAL.toNanos();
+            && System.nanoTime() - fetch.startNanos
+                < SuspectDataNodes.PATIENCE_WITH_THE_LOCAL.toNanos();
     suspects.ask(onlyLocal ? local : holders.all());
     if (holders.confinedTo(silent).isEmpty()) {
       // Opening again can help only if the order of the copies would be another.

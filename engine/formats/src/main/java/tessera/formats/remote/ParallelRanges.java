@@ -7,10 +7,10 @@ import java.util.concurrent.Future;
 import tessera.core.spi.FileStore;
 
 /**
- * A file in a store where one connection is slower than a parser, or is at times. While a stretch of it is read in
- * order, several requests for what follows are in flight. A stretch is one that the caller has
- * announced, one large read, or the rest of a file that has long been read in order. All other
- * reads go to a plain {@link ReadAhead}.
+ * A file in a store where one connection is slower than a parser, or is at times. While a stretch
+ * of it is read in order, several requests for what follows are in flight. A stretch is one that
+ * the caller has announced, one large read, or the rest of a file that has long been read in order.
+ * All other reads go to a plain {@link ReadAhead}.
  */
 public final class ParallelRanges implements FileStore.Reader {
   /** What one open file may hold, in all its requests. It leaves most of a small heap alone. */
