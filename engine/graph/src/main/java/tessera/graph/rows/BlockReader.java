@@ -1,13 +1,18 @@
 package tessera.graph.rows;
 
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
+import tessera.internal.Varints;
 
 /**
- * Reads a block of {@link RowBlocks} a few rows at a time. Its targets stay encoded until then, so
- * a merge can have thousands of large blocks open, and a part can be cut out without decoding it.
- * One thread uses an instance for many blocks, none of which has gaps.
+ * Reads a block of {@link RowBlocks} a row at a time. Its targets stay encoded until then, so a
+ * merge can have thousands of large blocks open, and a part can be cut out without decoding it. One
+ * thread uses an instance for many blocks, none of which has gaps.
  */
 final class BlockReader {
+  private static final int TRANSLATED_AT_ONCE = 512;
+
   /** The sources and degrees of all rows, without their edges. */
   final RowBatch outline = new RowBatch(false);
 
@@ -27,6 +32,14 @@ final class BlockReader {
   /** The targets that the next row repeats. */
   private long[] repeated = {};
 
+  private int end;
+  private long @Nullable [] ids;
+
+  // The ids of the targets that the rows up to an end do not repeat.
+  private long[] translated = {};
+  private int translatedEnd;
+  private int nextTranslated;
+
   void open(LocalFile.Block<byte[]> block, RowBlocks codec) {
     int length = block.length();
     bytes = bytes.length < length ? new byte[length + length / 8] : bytes;
@@ -43,11 +56,6 @@ final class BlockReader {
     at = lengthsAt + (numbersUpTo(outline.rows) + 1) / 2;
   }
 
-  /** The next row. */
-  int row() {
-    return row;
-  }
-
   /**
    * In a block just opened: passes over the rows before this one, or before the nearest that
    * repeats no targets, since no other can be read without those before it.
@@ -62,39 +70,102 @@ final class BlockReader {
     row = first;
   }
 
-  /** The end of the next rows that have at most this size together, but of one at least. */
-  int endWithin(int size, int lastEnd) {
-    int low = row + 1;
-    for (int high = lastEnd; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (middle - row + outline.starts[middle] - outline.starts[row] <= size) {
-        low = middle;
-      } else {
-        high = middle - 1;
+  /**
+   * In a block just opened: goes to the first of these sources, and says whether it has any.
+   *
+   * @param byPosition the ids, if its rows have positions in their place
+   */
+  boolean select(Extent wanted, long @Nullable [] byPosition) {
+    ids = byPosition;
+    translatedEnd = 0;
+    int first = outline.firstRowFrom(wanted.first());
+    end = outline.firstRowAbove(wanted.last(), first);
+    if (first == end) {
+      return false;
+    }
+    skipTowards(first);
+    if (row < first) {
+      for (RowBatch skipped = new RowBatch(false); row < first; skipped.clear()) {
+        appendRow(0, skipped);
       }
     }
-    return low;
+    return true;
   }
 
-  /** Replaces the batch's rows by the next ones, which are one or more. */
-  void read(int end, RowBlocks codec, RowBatch batch) {
-    batch.outline(outline, row, end);
-    batch.reserveEdges();
-    int count = numbersUpTo(end);
-    long[] differences = repeating ? codec.column(count) : batch.targets;
-    at = RowBlocks.read(bytes, lengthsAt, number, count, at, differences);
-    if (repeating) {
-      System.arraycopy(repeated, 0, batch.targets, 0, (int) repeats[row]);
-      RowBlocks.fillInRepeats(batch, repeats, row, differences);
-      int kept = end < outline.rows ? (int) repeats[end] : 0;
-      repeated = repeated.length < kept ? new long[2 * kept] : repeated;
-      System.arraycopy(batch.targets, batch.starts[batch.rows - 1], repeated, 0, kept);
+  /** The next row's. */
+  long source() {
+    long source = outline.sources[row];
+    return ids == null ? source : ids[(int) source];
+  }
+
+  /** The next row's. */
+  int degree() {
+    return outline.starts[row + 1] - outline.starts[row];
+  }
+
+  /**
+   * Adds the next row to a batch, or to its last row if that has this source. Returns whether any
+   * of the {@linkplain #select selected} rows is left.
+   */
+  boolean appendRow(long source, RowBatch batch) {
+    int degree = degree();
+    int first = batch.edges();
+    int known = repeating ? (int) repeats[row] : 0;
+    batch.extend(source, degree);
+    long[] targets = batch.targets;
+    System.arraycopy(repeated, 0, targets, first, known);
+    if (ids == null) {
+      decode(outline.sources[row], targets, first + known, first + degree);
     } else {
-      codec.addSources(batch);
+      if (row >= translatedEnd) {
+        translate(ids);
+      }
+      System.arraycopy(translated, nextTranslated, targets, first + known, degree - known);
+      nextTranslated += degree - known;
     }
-    RowBlocks.readWeights(bytes, weightsAt + outline.starts[row] * Double.BYTES, batch);
-    number += count;
-    row = end;
+    if (batch.weighted) {
+      int offset = weightsAt + outline.starts[row] * Double.BYTES;
+      RowBlocks.readWeights(bytes, offset, batch.weights, first, degree);
+    }
+    if (++row == end) {
+      ids = null;
+      return false;
+    }
+    int kept = repeating ? (int) repeats[row] : 0;
+    if (kept > known) {
+      repeated = repeated.length < kept ? Arrays.copyOf(repeated, kept + kept / 4) : repeated;
+      System.arraycopy(targets, first + known, repeated, known, kept - known);
+    }
+    return true;
+  }
+
+  /** Many rows' targets are looked up in one short loop, so that the cache misses overlap. */
+  private void translate(long[] byPosition) {
+    int count = 0;
+    for (translatedEnd = row; translatedEnd < end && count < TRANSLATED_AT_ONCE; translatedEnd++) {
+      int own = outline.starts[translatedEnd + 1] - outline.starts[translatedEnd];
+      own -= repeating ? (int) repeats[translatedEnd] : 0;
+      if (translated.length < count + own) {
+        translated = Arrays.copyOf(translated, count + own + own / 4 + TRANSLATED_AT_ONCE / 4);
+      }
+      decode(outline.sources[translatedEnd], translated, count, count += own);
+    }
+    RowBatch.replace(translated, count, byPosition);
+    nextTranslated = 0;
+  }
+
+  private void decode(long source, long[] targets, int from, int to) {
+    byte[] block = bytes;
+
+    int next = at;
+    int nibble = 2 * lengthsAt + number - from;
+    for (int edge = from; edge < to; edge++) {
+      int length = block[nibble + edge >> 1] >> 4 * (nibble + edge & 1) & 15;
+      targets[edge] = source + Varints.unzigzag(RowBlocks.numberAt(block, next, length));
+      next += length;
+    }
+    at = next;
+    number += to - from;
   }
 
   /**

@@ -127,12 +127,30 @@ public final class RowBatch {
     starts[++rows] = at + count;
   }
 
+  /** Adds edges, whose values are meaningless, to the last row or else to a new one. */
+  void extend(long source, int count) {
+    reserve(1, count);
+    int end = edges() + count;
+    rows += rows > 0 && sources[rows - 1] == source ? 0 : 1;
+    sources[rows - 1] = source;
+    starts[rows] = end;
+  }
+
   /** Appends a row without edges. */
   public void addVertex(long id) {
     reserve(1, 0);
     sources[rows] = id;
     starts[rows + 1] = starts[rows];
     rows++;
+  }
+
+  /** Passes itself on, or pieces if it is larger than this. It must have a row. */
+  void cut(int maxSize, RowBatch piece, Consumer<RowBatch> pieces) {
+    if (size() > maxSize) {
+      cut(0, rows, maxSize, piece, pieces);
+    } else {
+      pieces.accept(this);
+    }
   }
 
   /** Copies some rows into {@code piece}, at most {@code maxSize} at a time. Long rows are cut. */
@@ -172,6 +190,13 @@ public final class RowBatch {
     long sum = 0;
     for (int edge = 0; edge < edges; edge++) {
       byEdge[edge] = sum += byEdge[edge];
+    }
+  }
+
+  /** Replaces the first of some positions by the ids that they stand for. */
+  static void replace(long[] positions, int count, long[] ids) {
+    for (int i = 0; i < count; i++) {
+      positions[i] = ids[(int) positions[i]];
     }
   }
 

@@ -117,7 +117,7 @@ public final class RowBlocks {
     if (withTargets && (flags & REPEATS) != 0) {
       at = read(bytes, at, rows, repeats(rows));
       read(bytes, at, edges - sum(repeats, rows), column(edges));
-      fillInRepeats(batch, repeats, 0, column);
+      fillInRepeats(batch, repeats, column);
     } else if (withTargets && (flags & GAPS) != 0) {
       read(bytes, at, edges, batch.targets);
       addPrevious(batch);
@@ -125,7 +125,9 @@ public final class RowBlocks {
       read(bytes, at, edges, batch.targets);
       addSources(batch);
     }
-    readWeights(bytes, length - edges * Double.BYTES, batch);
+    if (batch.weighted) {
+      readWeights(bytes, length - edges * Double.BYTES, batch.weights, 0, edges);
+    }
   }
 
   static int flagsOf(byte[] bytes) {
@@ -160,17 +162,19 @@ public final class RowBlocks {
   }
 
   /** Turns a batch's targets, which are differences from their sources, into ids. */
-  void addSources(RowBatch batch) {
+  private void addSources(RowBatch batch) {
     batch.spreadSources(column(batch.edges()));
     fromDifferences(batch.targets, column, batch.edges());
   }
 
-  /** Those of the batch's edges begin at this offset, if the block has any. */
-  static void readWeights(byte[] bytes, int offset, RowBatch batch) {
-    if (batch.weighted && (flagsOf(bytes) & WEIGHTS) == 0) {
-      Arrays.fill(batch.weights, 0, batch.edges(), 1);
-    } else if (batch.weighted) {
-      doublesAt(bytes, offset).get(batch.weights, 0, batch.edges());
+  /** So many, which begin at this offset if the block has any. */
+  static void readWeights(byte[] bytes, int offset, double[] into, int first, int count) {
+    if ((flagsOf(bytes) & WEIGHTS) == 0) {
+      Arrays.fill(into, first, first + count, 1);
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      into[first + i] = Double.longBitsToDouble(Bytes.getLong(bytes, offset + i * Double.BYTES));
     }
   }
 
@@ -264,11 +268,10 @@ public final class RowBlocks {
     return count;
   }
 
-  /** The first row's repeated targets must be in their places already. */
-  static void fillInRepeats(RowBatch batch, long[] repeats, int firstRow, long[] differences) {
+  private static void fillInRepeats(RowBatch batch, long[] repeats, long[] differences) {
     long[] targets = batch.targets;
     for (int row = 0, before = 0, next = 0; row < batch.rows; before = batch.starts[row++]) {
-      int repeated = (int) repeats[firstRow + row];
+      int repeated = (int) repeats[row];
       System.arraycopy(targets, before, targets, batch.starts[row], repeated);
       long source = batch.sources[row];
       int end = batch.starts[row + 1];
@@ -331,29 +334,19 @@ public final class RowBlocks {
   /** The values must have room for an even count. Returns the end. */
   static int read(byte[] bytes, int offset, int count, long[] values) {
     int pairs = (count + 1) / 2;
-    return readPairs(bytes, offset, offset + pairs, pairs, values, 0);
+    int at = offset + pairs;
+    for (int pair = 0; pair < pairs; pair++) {
+      int firstLength = bytes[offset + pair] & 15;
+      int secondLength = bytes[offset + pair] >> 4 & 15;
+      values[2 * pair] = Bytes.getLong(bytes, at) & MASKS[firstLength];
+      values[2 * pair + 1] = Bytes.getLong(bytes, at + firstLength) & MASKS[secondLength];
+      at += firstLength + secondLength;
+    }
+    return at;
   }
 
-  /**
-   * Reads some of a column's numbers, and returns their end.
-   *
-   * @param offset where the column's lengths begin
-   * @param at where the bytes of the first number begin
-   */
-  static int read(byte[] bytes, int offset, int first, int count, int at, long[] values) {
-    int end = at;
-    int odd = Math.min(count, first & 1);
-    if (odd == 1) {
-      values[0] = Bytes.getLong(bytes, end) & MASKS[lengthOf(bytes, offset, first)];
-      end += lengthOf(bytes, offset, first);
-    }
-    end = readPairs(bytes, offset + (first + 1) / 2, end, (count - odd) / 2, values, odd);
-    if ((count - odd) % 2 == 1) {
-      int length = lengthOf(bytes, offset, first + count - 1);
-      values[count - 1] = Bytes.getLong(bytes, end) & MASKS[length];
-      end += length;
-    }
-    return end;
+  static long numberAt(byte[] bytes, int at, int length) {
+    return Bytes.getLong(bytes, at) & MASKS[length];
   }
 
   /** The bytes of some of a column's numbers. */
@@ -386,18 +379,5 @@ public final class RowBlocks {
 
   private static int lengthOf(byte[] bytes, int offset, int number) {
     return bytes[offset + number / 2] >> 4 * (number & 1) & 15;
-  }
-
-  private static int readPairs(
-      byte[] bytes, int lengths, int from, int pairs, long[] values, int first) {
-    int at = from;
-    for (int pair = 0; pair < pairs; pair++) {
-      int firstLength = bytes[lengths + pair] & 15;
-      int secondLength = bytes[lengths + pair] >> 4 & 15;
-      values[first + 2 * pair] = Bytes.getLong(bytes, at) & MASKS[firstLength];
-      values[first + 2 * pair + 1] = Bytes.getLong(bytes, at + firstLength) & MASKS[secondLength];
-      at += firstLength + secondLength;
-    }
-    return at;
   }
 }

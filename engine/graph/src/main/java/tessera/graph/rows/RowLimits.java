@@ -32,8 +32,8 @@ public record RowLimits(int sortSize, int threads) {
     return Math.min(4096, sortSize / 32);
   }
 
-  /** How much of a block a merge decodes at once. */
-  int pieceSize() {
+  /** What a merge holds beside the bytes and the outline of a block that stays encoded. */
+  int readerSize() {
     return Math.max(8, blockSize() / 8);
   }
 

@@ -27,13 +27,15 @@ public final class RowMerger {
 
   private final RowLimits limits;
   private final boolean weighted;
+  private final int mergedSize;
 
   /** Those that no merge is using. */
-  private final Queue<RowMerge.Buffers> free = new ConcurrentLinkedQueue<>();
+  private final Queue<RowMerge> free = new ConcurrentLinkedQueue<>();
 
   public RowMerger(RowLimits limits, boolean weighted) {
     this.limits = limits;
     this.weighted = weighted;
+    mergedSize = MERGED_BLOCKS * limits.blockSize();
   }
 
   /**
@@ -59,7 +61,7 @@ public final class RowMerger {
     private final Task task;
     private final RowBlocks codec = new RowBlocks();
     private final RowBatch piece = new RowBatch(weighted);
-    private final List<RowMerge.Buffers> taken = new ArrayList<>();
+    private final List<RowMerge> taken = new ArrayList<>();
 
     Partition(Extent wanted, Task task) {
       this.wanted = wanted;
@@ -106,14 +108,16 @@ public final class RowMerger {
     }
 
     private RowCursor open(List<StoredBlock> blocks) {
-      taken.add(Objects.requireNonNullElseGet(free.poll(), () -> new RowMerge.Buffers(weighted)));
-      return new RowMerge(blocks, Map.of(), wanted, limits, taken.getLast(), task.thread());
+      taken.add(Objects.requireNonNullElseGet(free.poll(), () -> new RowMerge(limits, weighted)));
+      return taken
+          .getLast()
+          .open(new RowMerge.Input(blocks, Map.of(), wanted), mergedSize, task.thread());
     }
 
     /** Reads all open merges to their ends. */
     private void write(RowCursor rows, Consumer<RowBatch> blocks) throws IOException {
       while (rows.next()) {
-        rows.batch().cut(0, rows.batch().rows, MERGED_BLOCKS * limits.blockSize(), piece, blocks);
+        rows.batch().cut(mergedSize, piece, blocks);
       }
       free.addAll(taken);
       taken.clear();

@@ -102,6 +102,11 @@ public final class RowWriter {
     addReverses(rows);
   }
 
+  /** That of the blocks which {@link #addSorted} stores. */
+  int blockSizeOf(long runSize) {
+    return buffers.forward.blockSizeOf(runSize);
+  }
+
   private void addReverses(RowBatch rows) {
     if (addsReverses) {
       reverse(rows, buffers.reversed);

@@ -15,7 +15,7 @@ public final class RunMerger {
   private final RowLimits limits;
   private final long maxIds;
   private final TaskThread thread;
-  private final RowMerge.Buffers buffers;
+  private final RowMerge merge;
 
   // The runs that are yet to be merged. They have one precedence.
   private final Map<StoredBlock, long[]> idsByBlock = new LinkedHashMap<>();
@@ -29,7 +29,7 @@ public final class RunMerger {
     this.maxIds = maxIds;
     this.thread = thread;
     limits = output.limits();
-    buffers = new RowMerge.Buffers(output.weighted());
+    merge = new RowMerge(limits, output.weighted());
   }
 
   /**
@@ -58,9 +58,9 @@ public final class RunMerger {
     List<StoredBlock> blocks = idsByBlock.keySet().stream().sorted(RowMerge.ORDER).toList();
     long size = blocks.stream().mapToLong(StoredBlock::size).sum();
     writer.precedence(precedence);
-    RowMerge merge = new RowMerge(blocks, idsByBlock, Extent.ALL, limits, buffers, thread);
-    while (merge.next()) {
-      writer.addSorted(merge.batch(), size);
+    var input = new RowMerge.Input(blocks, idsByBlock, Extent.ALL);
+    for (var rows = merge.open(input, writer.blockSizeOf(size), thread); rows.next(); ) {
+      writer.addSorted(rows.batch(), size);
     }
     idsByBlock.clear();
     heldIds = 0;

@@ -54,15 +54,13 @@ final class RunWriter {
 
   /** Passes on one or more sorted rows, past the buffer. */
   void passOn(RowBatch sorted, long runSize, Consumer<RowBatch> blocks) {
-    // A block is read whole, although it is trimmed for sending, so it is about a partition's
-    // piece.
-    long piece = Math.max(MIN_SORTED_BLOCK_SIZE, runSize / partitions);
-    int maxSize = (int) Math.min(piece, 2L * SORTED_INPUT_BLOCKS * limits.blockSize());
-    if (sorted.size() > maxSize) {
-      sorted.cut(0, sorted.rows, maxSize, block, blocks);
-    } else {
-      blocks.accept(sorted);
-    }
+    sorted.cut(blockSizeOf(runSize), block, blocks);
+  }
+
+  /** A block is read whole, although it is trimmed for sending, so it is less than a piece. */
+  int blockSizeOf(long runSize) {
+    long half = Math.max(MIN_SORTED_BLOCK_SIZE, runSize / partitions / 2);
+    return (int) Math.min(half, 2L * SORTED_INPUT_BLOCKS * limits.blockSize());
   }
 
   /** Passes on all that the buffer holds. */

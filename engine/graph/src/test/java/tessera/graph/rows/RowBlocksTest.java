@@ -38,7 +38,7 @@ class RowBlocksTest {
   }
 
   @Test
-  void blockIsReadInPiecesFromAnyRow(@TempDir Path directory) {
+  void blockIsReadRowByRowBetweenAnyRows(@TempDir Path directory) {
     BlockReader reader = new BlockReader();
     try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
       LocalFile file = files.create();
@@ -46,15 +46,15 @@ class RowBlocksTest {
         RowBatch rows = someRows();
         reader.open(StoredBlock.write(rows, 0, coding, file).bytes(), coding);
         int wanted = random.nextInt(rows.rows);
-        reader.skipTowards(wanted);
-        assertThat(reader.row()).isLessThanOrEqualTo(wanted);
-        RowBatch piece = new RowBatch(rows.weighted);
-        for (int from; (from = reader.row()) < rows.rows; ) {
-          int size = random.nextInt(25);
-          reader.read(reader.endWithin(size, rows.rows), coding, piece);
-          assertThat(piece.rows == 1 || piece.size() <= size).isTrue();
-          assertThat(contentsOf(piece)).isDeepEqualTo(contentsOf(rows, from, reader.row()));
+        int end = wanted + 1 + random.nextInt(rows.rows - wanted);
+        assertThat(reader.select(new Extent(rows.sources[wanted], rows.sources[end - 1]), null))
+            .isTrue();
+        RowBatch read = new RowBatch(rows.weighted);
+        while (reader.appendRow(reader.source(), read)) {
+          assertThat(reader.degree())
+              .isEqualTo(rows.starts[wanted + read.rows + 1] - rows.starts[wanted + read.rows]);
         }
+        assertThat(contentsOf(read)).isDeepEqualTo(contentsOf(rows, wanted, end));
       }
     }
   }

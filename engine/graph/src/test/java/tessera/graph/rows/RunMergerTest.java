@@ -23,9 +23,20 @@ class RunMergerTest {
   private final RowBlocks codec = new RowBlocks();
 
   @ParameterizedTest
-  @CsvSource({"100000, 12, 1", "100000, 6, 2", "1000, 12, 3", "0, 12, 12"})
+  @CsvSource({
+    "100000, 12, 1, 0",
+    "100000, 6, 2, 0",
+    "1000, 12, 3, 0",
+    "0, 12, 12, 0",
+    "100000, 12, 1, 20",
+    "1000, 6, 4, 20"
+  })
   void runsGetTheirIdsAndBecomeAsFewAsRoomAndPrecedenceAllow(
-      long maxIds, int runsOfAPrecedence, int expectedRuns, @TempDir Path directory) {
+      long maxIds,
+      int runsOfAPrecedence,
+      int expectedRuns,
+      int longestMenu,
+      @TempDir Path directory) {
     List<Edge> expected = new ArrayList<>();
     List<Edge> found = new ArrayList<>();
     int runs = 1;
@@ -40,7 +51,8 @@ class RunMergerTest {
                     RunMerger merger = new RunMerger(output, writer, maxIds, task.thread());
                     for (int run = 0; run < RUNS; run++) {
                       long[] ids = random.longs(0, 2000).distinct().limit(IDS).sorted().toArray();
-                      merger.add(write(ids, run / runsOfAPrecedence, file, expected), ids);
+                      int[] menu = random.ints(longestMenu, 0, IDS).toArray();
+                      merger.add(write(ids, menu, run / runsOfAPrecedence, file, expected), ids);
                     }
                     merger.flush();
                     writer.finish();
@@ -65,11 +77,13 @@ class RunMergerTest {
     assertThat(runs).isEqualTo(expectedRuns);
   }
 
-  private List<StoredBlock> write(long[] ids, int precedence, LocalFile file, List<Edge> edges) {
+  private List<StoredBlock> write(
+      long[] ids, int[] menu, int precedence, LocalFile file, List<Edge> edges) {
     RowBatch rows = new RowBatch(false);
     for (int source = 0; source < IDS; source++) {
-      for (int left = random.nextInt(6); left > 0; left--) {
-        int target = random.nextInt(IDS);
+      int repeated = menu.length == 0 ? 0 : random.nextInt(menu.length);
+      for (int edge = 0, degree = repeated + random.nextInt(6); edge < degree; edge++) {
+        int target = edge < repeated ? menu[edge] : random.nextInt(IDS);
         rows.addEdges(new long[] {source}, new long[] {target}, new double[0], 0, 1);
         edges.add(new Edge(precedence, ids[source], ids[target]));
       }
