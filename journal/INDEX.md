@@ -196,7 +196,42 @@ This page is written by journal/make-index.
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
+- [What a byte costs on real machines](measurements/what-a-byte-costs.md)
 - [Where the main job's time goes](measurements/where-the-time-goes.md)
+
+## Checks
+
+- [The independent check of 13fc7636](checks/13fc7636.md)
+- [Independent checks of 25a9d41d, and of the fixes up to 3c2b606e](checks/25a9d41d.md)
+- [The whole check, on 2a0c09c0](checks/2a0c09c0.md)
+- [The independent check of 33b22c0c](checks/33b22c0c-promises.md)
+- [Four scenarios on few cores, on 33b22c0c and soon after](checks/33b22c0c.md)
+- [Independent checks of 356f5e24, and of the fixes up to f02206e9](checks/356f5e24.md)
+- [A partial check of 36f3f53](checks/36f3f53.md)
+- [The independent check of 39fadd69](checks/39fadd69.md)
+- [An independent check, up to 582a8aff](checks/582a8aff.md)
+- [An independent check, up to 684ca036](checks/684ca036.md)
+- [An independent check, up to 6d8d5455](checks/6d8d5455.md)
+- [`nights_under_load` on three cores of its own, on 705956eb](checks/705956eb-nights.md)
+- [The independent check of 79020be4](checks/79020be4.md)
+- [Independent checks of 83fa6cce, and of the fixes that followed](checks/83fa6cce.md)
+- [The independent check of 896ad8a1](checks/896ad8a1.md)
+- [The final runs before 903bbe4f](checks/903bbe4f.md)
+- [The whole check, on 908c25a1](checks/908c25a1.md)
+- [The independent check of a984cfef](checks/a984cfef.md)
+- [The faults that the check had lacked](checks/added-faults.md)
+- [An independent check, up to b8f0e24d](checks/b8f0e24d.md)
+- [Part of the check, on c9cf7c36](checks/c9cf7c36.md)
+- [Changed fault tests in 0.2.0](checks/changed-tests-0.2.0.md)
+- [Changed tests in 0.3.0](checks/changed-tests-0.3.0.md)
+- [Independent checks of d27a8df6, and of the fixes that followed](checks/d27a8df6.md)
+- [The whole check, on e0dbc5b0](checks/e0dbc5b0.md)
+- [The whole check, on e56b040f](checks/e56b040f.md)
+- [The independent check of f0d84057](checks/f0d84057.md)
+- [The independent check of f39f1916](checks/f39f1916.md)
+- [Three scenarios on few cores, on ffb42b58 and soon after](checks/ffb42b58.md)
+- [Runs on one machine](checks/one-machine.md)
+- [Runs on real machines](checks/real-machines.md)
 
 ## Replaced decisions
 

@@ -8,6 +8,7 @@ are those of the day it was written, often from a busy machine. The line under i
 | `decisions/` | One entry for each key decision of design |
 | `replaced/` | Decisions that a later one has replaced |
 | `measurements/` | Runs and reviews that decided nothing by themselves |
+| `checks/` | Reports of the independent checks of the promises, each named after the commit that it checked |
 | `prototypes/` | The code of paths not taken. No build includes it |
 | `bugs/` | Bugs found since 13fc7636, by area. Each area's first page names its root cause |
 

@@ -6,7 +6,7 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Other leads
 
-- **Seen:** `chains_with_a_store` [failed once](../verification/faults/results/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
+- **Seen:** `chains_with_a_store` [failed once](checks/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
 - **Seen once:** under notice, `graph export` waited 25 s for one partition.
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
 - **Seen once:** after `--from-store` on fewer workers, the first job that published took 19 s in place of 4.
@@ -31,8 +31,8 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Progress
 
-- **Starved cores.** `nights_under_load` [misses its time limits on three cores](../verification/faults/results/705956eb-nights.md), even of its own, where idle timers and cold JVMs take most of the time. Slower timers [help, but not enough](../verification/faults/results/33b22c0c.md).
-  The limits that [79020be4](../verification/faults/results/79020be4.md) and [13fc7636](../verification/faults/results/13fc7636.md) missed look the same, as does one that [f0d84057](../verification/faults/results/f0d84057.md) missed. On real machines, under bursts of faults, a serving job of [e0dbc5b0](../verification/faults/results/e0dbc5b0.md) saved nothing for 169 s. [The simulator does not show that](measurements/stalls-in-the-simulator.md), and it has not been run again on machines.
+- **Starved cores.** `nights_under_load` [misses its time limits on three cores](checks/705956eb-nights.md), even of its own, where idle timers and cold JVMs take most of the time. Slower timers [help, but not enough](checks/33b22c0c.md).
+  The limits that [79020be4](checks/79020be4.md) and [13fc7636](checks/13fc7636.md) missed look the same, as does one that [f0d84057](checks/f0d84057.md) missed. On real machines, under bursts of faults, a serving job of [e0dbc5b0](checks/e0dbc5b0.md) saved nothing for 169 s. [The simulator does not show that](measurements/stalls-in-the-simulator.md), and it has not been run again on machines.
 
 ## The simulator
 

@@ -2,7 +2,7 @@
 
 Date: 2027-01-05. Status: standing.
 
-**The problem.** [An independent check](../../verification/faults/results/2a0c09c0.md) failed on `progress`: after every node lost power, a batch job ran no round in 60 s.
+**The problem.** [An independent check](../checks/2a0c09c0.md) failed on `progress`: after every node lost power, a batch job ran no round in 60 s.
 `five_controllers` failed in the same way when we ran it on four cores of a busy machine. Its six jobs took 17 to 49 s to recover.
 
 **Where the time went.** There was one epoch for each job, and no limit expired. So our first suspects, the fixed wait for executors and a wait that starts again, were wrong.

@@ -102,7 +102,7 @@ An independent review listed every bug, lead, caveat and weakened test in the re
 | 92 | A copy of its input stops a serving job of format 5 | Open: `EarlierInputTest.copyNeedsNoConfirmationInFormat5` |
 | 93 | Scenarios that only their author had checked | No bug in four, by reading. `moves_of_the_ledger` could skip faults, and now demands them, but has not run to its end since |
 | 94 | Seed 58116 crashed the check | Fixed in the check, by the record: the seed held on 356f5e24 |
-| 95 | No whole fault check since 05501d78 | Open: every part but `many_workers` [has now run](../../verification/faults/results/83fa6cce.md), but not on one build |
+| 95 | No whole fault check since 05501d78 | Open: every part but `many_workers` [has now run](../checks/83fa6cce.md), but not on one build |
 | 96 | Newer features met few kinds of fault | Fixed in part, by the record: the scenarios on bad hardware, and rollbacks in `RandomNightsTest`. No time for over five workers, or Python under faults |
 | 97 | Saved input, built graphs, mailboxes and frames lacked tests | Fixed: `WholeJobIT`, `saved-input-outgrows-memory-and-lies-in-s3`, `ServedBuiltGraphTest`, `MailPartitionTest`. Frames are staged only at a `file:` URI |
 | 98 | Deleted tests were reviewed by name | No bug, by reading `MovesTest` and about ten deleted tests; the rest again by name |

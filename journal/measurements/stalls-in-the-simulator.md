@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Status: standing.
 
-Checks on real processes saw a serving job save nothing for [169 s](../../verification/faults/results/e0dbc5b0.md) and [56 s](../../verification/faults/results/684ca036.md), and batch jobs [stand still for over 60 s](../../verification/faults/results/6d8d5455.md).
+Checks on real processes saw a serving job save nothing for [169 s](../checks/e0dbc5b0.md) and [56 s](../checks/684ca036.md), and batch jobs [stand still for over 60 s](../checks/6d8d5455.md).
 These runs imitate their faults, with five controllers and a client that updates counters twice a second. A fault is a restart, a kill for up to 2 s, or a pause of up to 5 s. The program was not kept.
 
 | Workers | Faults | Seeds | Longest without a save, s | Without a round of PageRank, s |

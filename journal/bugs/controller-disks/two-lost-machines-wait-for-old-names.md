@@ -12,7 +12,7 @@ Two came back empty, their workers made up new names, and the leader waited for 
 - The witness was on a controller's machine, and the worker is on that controller's machine now, with the same address and state directory. A controller that is given some other worker's old address does not pass.
 - That controller's disk is new.
 - The worker's state directory is new too. Either it has never followed a leader, or its process began on an empty one and has been told of only one version of the store.
-  That allows for a surviving leader, which leads for two more seconds but can finish no write. [An independent check](../../../verification/faults/results/f39f1916.md) found that the first fix did not.
+  That allows for a surviving leader, which leads for two more seconds but can finish no write. [An independent check](../../checks/f39f1916.md) found that the first fix did not.
 - No other witness had [the same host and state directory](one-new-worker-answers-for-many.md).
 - The witness's name was made up. One that was given comes back by itself.
 

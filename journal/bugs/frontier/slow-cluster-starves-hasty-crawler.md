@@ -2,7 +2,7 @@
 
 Date: 2027-01-06. Status: fixed.
 
-**Found by** [an independent check](../../../verification/faults/results/79020be4.md) on overloaded cores, where a call took 3 to 8 s and crawlers that give up after 10 s leased nothing for a minute.
+**Found by** [an independent check](../../checks/79020be4.md) on overloaded cores, where a call took 3 to 8 s and crawlers that give up after 10 s leased nothing for a minute.
 
 **Cause.** Each call began with a grace of 500 ms, and needed two late answers to learn how slow the cluster was.
 

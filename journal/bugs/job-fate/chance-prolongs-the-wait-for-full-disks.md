@@ -10,4 +10,4 @@ Date: 2027-01-09. Status: fixed in part.
 
 **Test.** `LocalFilesTest.fewSplitsThatFitWithoutADiskDoNotProlongTheWaitForFullOnes`, which was seen to fail without the fix. The scenario is unchanged. **Affected:** no result.
 
-**What remains.** The scenario held once after the fix, and [failed with another seed](../../../verification/faults/results/d27a8df6.md#runs). The job tried every 10 s, named the full disks, and had not given up at 180 s. The cause was not looked for.
+**What remains.** The scenario held once after the fix, and [failed with another seed](../../checks/d27a8df6.md#runs). The job tried every 10 s, named the full disks, and had not given up at 180 s. The cause was not looked for.

@@ -2,7 +2,7 @@
 
 Date: 2027-01-09. Status: fixed.
 
-[An independent check](../../../verification/faults/results/582a8aff.md) saw it in the scenario `copies_through_the_leader`. The manual implies about 23 s. It took 34.7 s again, and 34.8 in the simulator.
+[An independent check](../../checks/582a8aff.md) saw it in the scenario `copies_through_the_leader`. The manual implies about 23 s. It took 34.7 s again, and 34.8 in the simulator.
 
 **Causes.** The worker must get its copies through the leader.
 

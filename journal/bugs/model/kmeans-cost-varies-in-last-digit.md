@@ -2,7 +2,7 @@
 
 Date: 2027-01-06. Status: fixed.
 
-**Found by** [a tester of faults](../../../verification/faults/results/f0d84057.md). A round that was repeated after a recovery reported another `cost`, though every bundled job promises the same bits.
+**Found by** [a tester of faults](../../checks/f0d84057.md). A round that was repeated after a recovery reported another `cost`, though every bundled job promises the same bits.
 
 **Cause.** It was a plain sum, since `Merge.exactSum` needs a bound that k-means cannot know. So was the `offered` that PageRank reports for earlier ranks.
 The other plain sums of doubles in bundled jobs take one update a key in each round, so their order cannot vary.

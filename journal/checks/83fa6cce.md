@@ -1,6 +1,6 @@
 # Independent checks of 83fa6cce, and of the fixes that followed
 
-Three checks found 13 new bugs in 83fa6cce, and others read the fixes. [The known issues](../../../README.md#known-issues) and [the open failures](../../../journal/open-failures.md) have what remains.
+Three checks found 13 new bugs in 83fa6cce, and others read the fixes. [The known issues](../../README.md#known-issues) and [the open failures](../open-failures.md) have what remains.
 All runs shared one machine of 32 cores, whose load average was mostly between 40 and 200.
 
 | Check | Found | Open | Not tried |
@@ -28,7 +28,7 @@ With [the earlier runs](25a9d41d.md), every part of `check` but `many_workers` h
 | 83fa6cce | 65001, 65002 | Two main clusters, with at least 67 faults each | Held |
 | 83fa6cce | 65003 | The third, with 67 faults | **Reported 13 violations** of `one-lease`. The check was wrong, as below; with the new one the same record holds |
 | 83fa6cce | 65001 | `damaged_graphs`, `failing_executors`, `healthy_machines`, `restored_checkpoint_is_repaired`, `phases_on_files`, `phases_on_hdfs`, `phases_on_s3`, `dead_datanodes`, `output_loses_power`, `ranks_replaced_in_place`, `store_refuses`, `steered_frontier`, `submitted_and_cancelled`, `published_tables`, `backups`, `ordered_frontier`, `http_roles`, `large_answers`, `whole_model`, `restart_after_long_silence`, `large_checkpoint_files`, `large_checkpoint_files_on_racks`, `failed_job_loses_every_disk`, `one_full_disk`, `one_hung_disk`, `nights_of_numbers`, `moves_of_the_ledger` | Held |
-| 83fa6cce | 65001 | `full_disks_under_input` | **Failed,** as on 356f5e24, for [a bug](../../../journal/bugs/job-fate/chance-prolongs-the-wait-for-full-disks.md). Held on 8e0a1f9e |
+| 83fa6cce | 65001 | `full_disks_under_input` | **Failed,** as on 356f5e24, for [a bug](../bugs/job-fate/chance-prolongs-the-wait-for-full-disks.md). Held on 8e0a1f9e |
 | 83fa6cce | 65001 | `damaged_input_files` | **Failed,** as on 356f5e24: its graph with names had no files to damage. The changed scenario held on 8e0a1f9e |
 | ec926a5b | 65101 | `many_workers` | Stopped before any fault: beside other work it used up the machine's 125 GB and its 32,768 threads. Other runs of that quarter of an hour were void |
 | b0587206 | 65201 | `notice_under_load`, `moves_of_ranks`, `copies_after_notice`, `loading_text`, `copies_on_three_workers`, `slow_link`, `flapping_workers`, `revocation` | Held |

@@ -17,7 +17,7 @@ The promises were broken by the known issues, all of which still show, by five n
 
 ## The runs
 
-`check` is `verification/faults/check`, unchanged. The other scripts are in [`client-checks`](../client-checks/README.md), where `timers-and-other-jobs` and `on-yarn` are new.
+`check` is `verification/faults/check`, unchanged. The other scripts are in [`client-checks`](../../verification/faults/client-checks/README.md), where `timers-and-other-jobs` and `on-yarn` are new.
 Four cores mostly had one run, and the other four a scenario and a case. **They were mostly 80 to 100% busy, and the search for new bugs overloaded them at times.**
 
 | Run | Command | Outcome |

@@ -7,7 +7,7 @@ Every node was its own process, on ten cores of one machine, for half an hour. U
 
 ## The runs
 
-`check` is `verification/faults/check`, unchanged. The other scripts are in [`client-checks`](../client-checks/README.md). These are all the runs.
+`check` is `verification/faults/check`, unchanged. The other scripts are in [`client-checks`](../../verification/faults/client-checks/README.md). These are all the runs.
 A to D each had five cores, which they kept nearly full, on a machine with a load average of 140 to 185. From E on, one case at a time shared the cores.
 
 | Run | Command | Outcome |

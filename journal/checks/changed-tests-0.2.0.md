@@ -11,10 +11,10 @@ It read the differences, and compared the names of all test methods in both comm
 | `SavedStateIT.thisVersionHasSavedState` | Deleted, as an archive is now made from a released package. No test fails if a release has none | Restored; see [a later check](changed-tests-0.3.0.md) |
 | Case `copied-csv-with-timestamps-stops-upgraded-job`, and the four `ServingStateTest.copied…NeedsNoConfirmation` | After a copy of its input, a job of format 5 now stops once and needs `resume` | The promise was lowered on purpose. No answer is wrong, and `EarlierInputTest` checks the stop |
 | `ControllerDisksTest`, the scenario `two_controller_disks`, and the cases below that moved to five controllers | Three controllers, one of them behind, no longer survive two lost disks | The promise was lowered on purpose, and the changelog says so. New tests require that three then stop, and give no older value |
-| Case `key-check-strands-updates-since-earlier-restore`, and `CredentialsTest.credentialsOfAnotherNameThatWereCopiedInAndReplacedAreStillHeld` | Both showed known bugs, and were deleted though the behaviour remains | The journal argues that no fix can exist, for [the first](../../../journal/decisions/stored-formats.md) and [the second](../../../journal/bugs/credentials/revoke-misses-credentials-between-two-copies.md) |
+| Case `key-check-strands-updates-since-earlier-restore`, and `CredentialsTest.credentialsOfAnotherNameThatWereCopiedInAndReplacedAreStillHeld` | Both showed known bugs, and were deleted though the behaviour remains | The journal argues that no fix can exist, for [the first](../decisions/stored-formats.md) and [the second](../bugs/credentials/revoke-misses-credentials-between-two-copies.md) |
 | `JobFateTest.runOnTwoDays`, which three tests use | The client now records the mount, so these no longer show that the workers alone protect the input | `RecordedInputTest` shows it for network file systems. For containers that share a disk the protection was gone. It is back since 2e8d8db4, with the case `leader-in-container-drops-a-volume` |
 | Case `worker-without-mount-fails-job-on-saved-graph` | It now also goes on after a `moved` event. The worker without the mount then reads nothing, so the case need not meet its bug | It now kills two workers after the move; see [a later check](changed-tests-0.3.0.md). `JobFateTest.workersThatLackTheMountOfABinaryInputFailNoJob` is unchanged |
-| Scenario `three_voters_forget` | It now empties the third controller before it puts the other two disks back. The manual's remedy was changed, and not the system | The system is [fixed](../../../journal/decisions/disks-put-back.md), and the scenario has its old step again |
+| Scenario `three_voters_forget` | It now empties the third controller before it puts the other two disks back. The manual's remedy was changed, and not the system | The system is [fixed](../decisions/disks-put-back.md), and the scenario has its old step again |
 | `InputFuzzTest` (no fault test) | It now always gives `--separator`, and skips text with brackets, so the default choice of a separator has only the examples in `OrdinaryTextTest` | `DefaultSeparatorTest` now draws such files |
 
 ## As strict, or stricter

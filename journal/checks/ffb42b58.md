@@ -11,7 +11,7 @@ The cores belonged to a 32-core virtual machine with a load average of 50 to 220
 | `nights_under_load` | 73019 | 3 | ffb42b58 | **Failed** `progress` 5 times, but got through all 37 faults | 58.9 s |
 | The same | 73019 | 3 | Soon after, without parsing unchanged credentials | **Failed** `progress` twice, but got through all 37 faults | 53.1 s |
 | `steadily_slow_worker`, with samples logged | 51877 | 2 | ffb42b58 | **Failed** `slow-machine` and `slow-worker` | |
-| `renewal` | 51877 | 2 | With [certificates dated last](../../../journal/bugs/credentials/certificate-is-dated-too-early.md) | Held | 14.9 s |
+| `renewal` | 51877 | 2 | With [certificates dated last](../bugs/credentials/certificate-is-dated-too-early.md) | Held | 14.9 s |
 
 ## `nights_under_load`
 
@@ -24,7 +24,7 @@ Watching the heaps took 3%, and parsing unchanged credentials 2%. The latter is 
 
 ## `steadily_slow_worker`
 
-The healthy workers got 29% of the time that they asked for, and the slow one 16%. That is 1.8 times less, where [the margin](../../../docs/reference/faults.md#slow-machines) is 2.8, and healthy machines differ by up to 2.5.
+The healthy workers got 29% of the time that they asked for, and the slow one 16%. That is 1.8 times less, where [the margin](../../docs/reference/faults.md#slow-machines) is 2.8, and healthy machines differ by up to 2.5.
 A round took 0.23 s against 0.15. On two cores this fault is too mild to be told from an uneven cluster.
 
 In [run D](33b22c0c-promises.md#the-failures-that-are-not-cases), on four cores, the worker was just under the margin, and rounds took 2.3 times as long to the end. That did break the promise on stragglers.
@@ -37,7 +37,7 @@ With a margin of 2, `RecordedSamplesTest` still names the right machines. It was
 | `nights_under_load` | 73019 | 3 | a984cfef, without start-up caches by mistake | Stopped after eight minutes, with no verdict | |
 | The same | 73019 | 3 | a984cfef | **Failed** `progress` twice, but got through all 37 faults | 46.8 s |
 | `steadily_slow_worker` | 51877 | 2 | With a margin of 1.5 for lags of 10 s | **Failed** `slow-machine` and `slow-worker` | |
-| The same | 51877 | 2 | The same for lags of 5 s. That [broke another test](../../../journal/bugs/job-fate/lagging-worker-is-never-left-out.md), so the margin is now 2.2 | Held | |
+| The same | 51877 | 2 | The same for lags of 5 s. That [broke another test](../bugs/job-fate/lagging-worker-is-never-left-out.md), so the margin is now 2.2 | Held | |
 
 The load average was 60 to 130. Both misses were one import, across the loss of power. About 40 JVMs then start on three cores, and its epoch began after 39 s. It was still loading 50 s later, when the next fault struck.
 

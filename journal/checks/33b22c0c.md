@@ -33,5 +33,5 @@ A `tessera run` that followed a job meanwhile exited with 1, and said why. Its j
 ## `steadily_slow_worker`
 
 The worker that ran a seventh of the time was never named. Four workers shared two cores, so the healthy ones got half a core at best, and a round took only 0.21 s against 0.15.
-A processor counts as slow when the median worker gets [three times as much](../../../docs/reference/faults.md#slow-machines). No samples were logged, so that this threshold was the cause is an inference.
+A processor counts as slow when the median worker gets [three times as much](../../docs/reference/faults.md#slow-machines). No samples were logged, so that this threshold was the cause is an inference.
 An independent check on four shared cores logged them, and found the worker right at it.

@@ -13,7 +13,7 @@ It came with fc4e7956. The case showed it in 2 of 2 runs, and passed with text i
 
 ## The runs
 
-`check` is `verification/faults/check`, unchanged. The other scripts are in [`client-checks`](../client-checks/README.md), where `options-upgrades-and-floods` is new. These are all the runs, apart from two commands by hand for the new bug.
+`check` is `verification/faults/check`, unchanged. The other scripts are in [`client-checks`](../../verification/faults/client-checks/README.md), where `options-upgrades-and-floods` is new. These are all the runs, apart from two commands by hand for the new bug.
 A had five cores to itself. After it, two runs at a time shared those, and one or two cases the other three. **The cores were mostly 80 to 100% busy.** L had all eight.
 
 | Run | Command | Outcome |

@@ -1,6 +1,6 @@
 # Independent checks of d27a8df6, and of the fixes that followed
 
-Three checks found 24 new bugs in d27a8df6, and five checks of the fixes found 13 more. [The known issues](../../../README.md#known-issues) and [the open failures](../../../journal/open-failures.md) have what remains.
+Three checks found 24 new bugs in d27a8df6, and five checks of the fixes found 13 more. [The known issues](../../README.md#known-issues) and [the open failures](../open-failures.md) have what remains.
 Every check found something, so expect more. All runs shared one machine of 32 cores, whose load average was mostly between 50 and 150.
 
 | Check | Found | Open | Not tried |
@@ -14,7 +14,7 @@ Every check found something, so expect more. All runs shared one machine of 32 c
 | Fixes of stores | 3, all caused by fixes | 2 stops | Real NFS, HDFS |
 | The last fixes | 2 | 1 stop | Iceberg, older backups with `--jar` |
 
-The last fix, for [dates with a zone](../../../journal/bugs/input/date-with-a-zone-or-weekday-is-ordered-as-prose.md), was checked by nobody else.
+The last fix, for [dates with a zone](../bugs/input/date-with-a-zone-or-weekday-is-ordered-as-prose.md), was checked by nobody else.
 
 ## Clients' requests against the promises
 
@@ -31,10 +31,10 @@ They bear on 54 of a list of 200 promises, many only in part. The core's five bu
 | a5b2562e | 107 scenarios | Held |
 | a5b2562e | `five_controllers`, `outside_record_and_checkpoints`, `moves_of_the_ledger`, `one_child_at_a_time`, `renewal` | **Missed time limits** while other work raised the load average to between 300 and 580. Each held in one further run, on fb27cabd, at about 100 |
 | a5b2562e | `chains_with_a_store` | **Failed,** and was not run again. All five workers were erased 1.3 s after a job's load, and the store had no checkpoint yet. The job started again from its input, and its answer was right |
-| a5b2562e | `store_in_files` | **Failed,** and was not run again. One job of four [gave up its checkpoint while the store came and went](../../../journal/bugs/stores/flapping-store-costs-a-batch-checkpoint.md); its answer was right. A controller also found its port taken at the start |
+| a5b2562e | `store_in_files` | **Failed,** and was not run again. One job of four [gave up its checkpoint while the store came and went](../bugs/stores/flapping-store-costs-a-batch-checkpoint.md); its answer was right. A controller also found its port taken at the start |
 | a5b2562e | `upgrade_with_only_a_witness` | **Void:** it was given 13fc7636, which has no witnesses, and fails so on 356f5e24 too. From 05501d78 both upgrade scenarios held on fb27cabd |
 | fb27cabd | `damaged_input_files` | Held |
-| fb27cabd | `full_disks_under_input` | **Failed:** with every disk full, [the job was still trying after 180 s](../../../journal/bugs/job-fate/chance-prolongs-the-wait-for-full-disks.md) |
+| fb27cabd | `full_disks_under_input` | **Failed:** with every disk full, [the job was still trying after 180 s](../bugs/job-fate/chance-prolongs-the-wait-for-full-disks.md) |
 | fb27cabd | The simulator, seeds 71001 to 73000 | Held |
 | a5b2562e | `verification/upgrade/check` from 13fc7636, 05501d78 and 356f5e24 | 42 of 42 each |
 | 6a7ed43b | 273 cases of a review of 0.2.0 | 257 held. Three are known issues. Five set themselves up in ways that fixes have ruled out, and their replacements hold. Seven no longer apply. One could not be set up under load, and then held |

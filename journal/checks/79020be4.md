@@ -8,7 +8,7 @@ So "held" means only that the runs below did not break a promise. It does not sh
 
 ## The runs
 
-`check` is `verification/faults/check`, unchanged. `versions-and-frontier` is new, and is in [`client-checks`](../client-checks/README.md). Two to four clusters shared the cores, which were nearly always busy.
+`check` is `verification/faults/check`, unchanged. `versions-and-frontier` is new, and is in [`client-checks`](../../verification/faults/client-checks/README.md). Two to four clusters shared the cores, which were nearly always busy.
 
 | Run | Command | Outcome |
 |---|---|---|

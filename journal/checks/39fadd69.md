@@ -14,7 +14,7 @@ It showed in a random run, and in 2 of 2 runs of the case. It held without the d
 ## The runs
 
 These are all 135 runs. Two to eight ran at a time, each in namespaces of its own, and **the cores were mostly 80 to 100% busy.** For the first half hour other work shared them.
-`check` is `verification/faults/check`, unchanged. Names with underscores are its scenarios. `clients`, `versions`, `frontier`, `timers`, `disks`, `other-jobs`, `options`, `upgrade`, `limits`, `yarn` and `sums` are the [`client-checks`](../client-checks/README.md). Rows G to I are new scripts.
+`check` is `verification/faults/check`, unchanged. Names with underscores are its scenarios. `clients`, `versions`, `frontier`, `timers`, `disks`, `other-jobs`, `options`, `upgrade`, `limits`, `yarn` and `sums` are the [`client-checks`](../../verification/faults/client-checks/README.md). Rows G to I are new scripts.
 
 | Run | What | Outcome |
 |---|---|---|

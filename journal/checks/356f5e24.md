@@ -1,6 +1,6 @@
 # Independent checks of 356f5e24, and of the fixes up to f02206e9
 
-Three checks found 23 new bugs in 356f5e24, and all are fixed. Four more read the fixes, and found 19 bugs in or beside them, of which five are [still open](../../../README.md#known-issues), two of those only in part.
+Three checks found 23 new bugs in 356f5e24, and all are fixed. Four more read the fixes, and found 19 bugs in or beside them, of which five are [still open](../../README.md#known-issues), two of those only in part.
 Nobody has yet tried to break the fixes of those 19, or the last fixes of inputs. All runs shared one machine.
 
 | Check | Found | Not tried |
@@ -28,7 +28,7 @@ Three jobs had not ended after 300 s of constant faults on overloaded cores, and
 | f02206e9 | `verification/upgrade/check` from 13fc7636, 05501d78 and 356f5e24 | 42 of 42 each |
 | f02206e9 | A main cluster, seed 63001, 34 faults | **Failed `rejoin`:** five paused workers ended on SIGHUP, in the second in which the shell that had started the check exited. All else held |
 | f02206e9 | The same seed, detached from the shell | Held |
-| f02206e9 | The 103 fixed cases that CI does not run | 98 hold. Two [show again](../../../journal/bugs/controller-disks/two-lost-machines-need-an-operator.md). Three could not be set up: one needs Slurm, `circle-of-loans-fails-a-lender` never ran short of memory, and `failed-candidacy-leaves-no-leader` got no status within 3 s |
+| f02206e9 | The 103 fixed cases that CI does not run | 98 hold. Two [show again](../bugs/controller-disks/two-lost-machines-need-an-operator.md). Three could not be set up: one needs Slurm, `circle-of-loans-fails-a-lender` never ran short of memory, and `failed-candidacy-leaves-no-leader` got no status within 3 s |
 
 No other scenario ran on f02206e9, and no whole check.
 

@@ -1,6 +1,6 @@
 # Independent checks of 25a9d41d, and of the fixes up to 3c2b606e
 
-Three checks found 25 new bugs in 25a9d41d. Five more read the fixes, and found 28 bugs in or beside them. [The known issues](../../../README.md#known-issues) and [the open failures](../../../journal/open-failures.md) have those that remain.
+Three checks found 25 new bugs in 25a9d41d. Five more read the fixes, and found 28 bugs in or beside them. [The known issues](../../README.md#known-issues) and [the open failures](../open-failures.md) have those that remain.
 All runs shared one machine of 32 cores, whose load average was mostly between 60 and 200.
 
 | Check | Found | Open | Not tried |
@@ -17,7 +17,7 @@ All runs shared one machine of 32 cores, whose load average was mostly between 6
 ## Clients' requests against the promises
 
 Seven clusters of 25a9d41d met 87 faults, under 2,167 updates, 3,471 reads, 2,811 lookups, 307 leases, 7 backups and about 100 batch jobs. The records show no wrong answer, and the checker caught each of ten falsified records.
-Of a list of 200 promises, 14 held, 101 held in the part that was tried, and 75 were not judged. Ten were broken, by the core's four bugs. One cluster also [waited for an operator](../../../journal/bugs/controller-disks/two-lost-machines-need-an-operator.md).
+Of a list of 200 promises, 14 held, 101 held in the part that was tried, and 75 were not judged. Ten were broken, by the core's four bugs. One cluster also [waited for an operator](../bugs/controller-disks/two-lost-machines-need-an-operator.md).
 
 ## Runs
 
