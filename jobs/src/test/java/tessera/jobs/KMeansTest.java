@@ -232,7 +232,7 @@ class KMeansTest {
     return fvecs(Arrays.stream(places).mapToObj(x -> new double[] {x}).toArray(double[][]::new));
   }
 
-  private static byte[] fvecs(double[][] vectors) {
+  static byte[] fvecs(double[][] vectors) {
     ByteBuffer bytes = ByteBuffer.allocate(vectors.length * (4 + 4 * vectors[0].length));
     bytes.order(ByteOrder.LITTLE_ENDIAN);
     for (double[] vector : vectors) {

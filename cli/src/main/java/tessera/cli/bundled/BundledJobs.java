@@ -86,7 +86,7 @@ public final class BundledJobs {
           new Entry("kcore", KCore::new, "Finds each vertex's core number."),
           new Entry("walks", RandomWalks::new, "Takes random walks from every vertex."),
           new Entry(
-              "dedup", Dedup::new, "Groups documents whose texts are nearly equal, by MinHash."),
+              "dedup", Dedup::new, "Groups documents whose texts or vectors are nearly equal."),
           new Entry(
               "import",
               Import::new,

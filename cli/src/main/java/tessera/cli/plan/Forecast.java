@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Keys;
+import tessera.api.Points;
 import tessera.api.Table;
 import tessera.cli.command.Numbers;
 import tessera.core.coordinator.assignment.Assignment;
@@ -27,6 +28,7 @@ import tessera.formats.vectors.Reserved;
  *
  * @param counts of the first input of each kind, under the names that the {@code loaded} event uses
  * @param uncounted the tables and values whose size depends on what kernels do
+ * @param advice the job's own
  */
 record Forecast(
     Map<String, Long> counts,
@@ -34,7 +36,8 @@ record Forecast(
     long diskBytes,
     Reserved reserved,
     long undividedBytes,
-    List<String> uncounted) {
+    List<String> uncounted,
+    List<String> advice) {
   /** Less leaves too little for buffers, however small the tables are. */
   static final long MIN_HEAP_BYTES = 128 << 20;
 
@@ -44,6 +47,7 @@ record Forecast(
     long tableBytes = 0;
     long diskBytes = 0;
     long undividedBytes = 0;
+    List<String> advice = new ArrayList<>();
     List<Keys> counted = new ArrayList<>();
     for (Input<?> input : job.allInputs()) {
       for (InputProvider provider : InputProvider.installed()) {
@@ -55,6 +59,7 @@ record Forecast(
           tableBytes += estimate.get().reservedBytes();
           undividedBytes += estimate.get().undividedBytes();
           diskBytes += estimate.get().diskBytes();
+          adviceFor(input, estimate.get().counts()).ifPresent(advice::add);
         }
       }
     }
@@ -67,7 +72,16 @@ record Forecast(
         diskBytes,
         reserved,
         undividedBytes,
-        uncounted);
+        uncounted,
+        advice);
+  }
+
+  private static Optional<String> adviceFor(Input<?> input, Map<String, Long> counts) {
+    long count = counts.getOrDefault("vectors", 0L);
+    int dimensions = counts.getOrDefault("dimensions", 0L).intValue();
+    return input instanceof Points points
+        ? points.reservation().flatMap(needs -> needs.advice(count, dimensions))
+        : Optional.empty();
   }
 
   /** What every worker needs room for, however many there are. */

@@ -14,6 +14,7 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
     forecast.counts().forEach(plan::put);
     return plan.put("workers", workers)
         .put("uncounted", forecast.uncounted())
+        .put("advice", forecast.advice())
         .put("table_bytes", forecast.tableBytes())
         .put("replicated_bytes", forecast.onEachWorker())
         .put("disk_bytes", forecast.diskBytes())
@@ -45,7 +46,9 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
     String advice = "Workers with a heap of %s: at least %d, and %d to have room for losing some.";
     int fewest = forecast.fewestWorkers(heapBytes);
     int advised = forecast.advisedWorkers(heapBytes);
-    return text + "\n\n" + advice.formatted(Numbers.bytes(heapBytes), fewest, advised);
+    text.add("").add(advice.formatted(Numbers.bytes(heapBytes), fewest, advised));
+    forecast.advice().forEach(line -> text.add("Advice: " + line + "."));
+    return text.toString();
   }
 
   private static long rounded(long count) {

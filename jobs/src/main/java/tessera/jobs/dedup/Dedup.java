@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import tessera.api.Codec;
 import tessera.api.Column;
-import tessera.api.FileInput;
 import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Mailbox;
@@ -14,65 +13,30 @@ import tessera.api.Output;
 import tessera.api.Partition;
 import tessera.api.Partitioner;
 import tessera.api.Program;
-import tessera.api.Records;
 import tessera.api.Tables;
-import tessera.graph.GraphInput;
 import tessera.graph.components.WeakComponents;
 
 /**
  * Labels every document with the smallest id in its group, which is its component in the graph of
- * {@link SimilarPairs}. The texts are read once. All that is kept of them is messages, so only the
- * documents that have a duplicate take memory.
+ * {@link Duplicates}. All that is kept of the documents is messages, so only those that have a
+ * duplicate take memory.
  */
 public final class Dedup implements Job {
-  /** A document's number is the partition that read it, and then its place there. */
-  private static final int PLACE_BITS = 36;
-
-  private static final Partitioner BY_READER = (document, _) -> (int) (document >>> PLACE_BITS);
-
   @Override
   public Program declare(Tables tables, Options options) {
     Output output = tables.output(List.of(Column.id("id"), Column.id("group")));
-    FileInput files = FileInput.from(options);
-    options.describe("--columns", "ID,TEXT, by name or position from 0.");
-    options.describe("--ids", "64-bit numbers by default, or any strings, such as URLs.");
-    options.describe("--similarity", "The least Jaccard similarity of two duplicates' shingles.");
-    options.describe("--shingle", "How many consecutive words make a shingle.");
-    boolean text = options.choice("--ids", "numbers", "text").equals(Optional.of("text"));
-    GraphInput.Ids kind = text ? GraphInput.Ids.TEXT : GraphInput.Ids.NUMBERS;
-    int shingle = (int) options.integer("--shingle", 1, 100, 5);
+    options.describe(
+        "--metric", "With cosine, it compares vectors, and takes --k and --neighbours too.");
+    options.describe("--similarity", "The least of two duplicates; 0.8, or for vectors 0.95.");
+    Duplicates duplicates =
+        options.choice("--metric", "jaccard", "cosine").equals(Optional.of("cosine"))
+            ? new SimilarVectors(tables, options, output)
+            : new SimilarTexts(tables, options, output);
+    WeakComponents components = WeakComponents.declare(tables, duplicates.pairs().graph());
+    ByteMail ids = duplicates.ids();
+    ByteMail members = ByteMail.declare(tables, "members", Partitioner.hash(), ids.longsPerPiece());
+    Mailbox roots = tables.mailbox("roots", Duplicates.BY_READER, 1);
 
-    Records<Document> documents =
-        Records.declare(
-            tables,
-            "documents",
-            Records.columns(
-                    files, List.of("id", "text"), fields -> new Document(fields, kind, output))
-                .asProse(Records.Quotes.from(options)));
-    var similar = new SimilarPairs(tables, BY_READER, options.number("--similarity", 0.1, 1, 0.8));
-    WeakComponents components = WeakComponents.declare(tables, similar.pairs.graph());
-    IdMail ids = IdMail.declare(tables, "ids", BY_READER, text ? 6 : 1);
-    IdMail members = IdMail.declare(tables, "members", Partitioner.hash(), text ? 6 : 1);
-    Mailbox roots = tables.mailbox("roots", BY_READER, 1);
-
-    Kernel<Codec.Nothing> hash =
-        tables.kernel(
-            "hash",
-            partition -> {
-              MinHash minima = new MinHash(shingle);
-              long[] next = {(long) partition.index() << PLACE_BITS};
-              partition
-                  .of(documents)
-                  .forEach(
-                      document -> {
-                        long number = next[0]++;
-                        if (document.hasText) {
-                          minima.read(document.text);
-                          similar.add(partition, number, minima);
-                        }
-                        ids.send(partition, number, number, document.id);
-                      });
-            });
     Kernel<Codec.Nothing> tellRoots =
         tables.kernel(
             "tell-roots",
@@ -80,11 +44,11 @@ public final class Dedup implements Job {
     Kernel<Codec.Nothing> gather =
         tables.kernel("gather", partition -> gather(partition, ids, roots, members));
     Kernel<Codec.Nothing> write =
-        tables.kernel("write", partition -> write(partition, members, kind, partition.of(output)));
+        tables.kernel(
+            "write", partition -> write(partition, members, duplicates, partition.of(output)));
 
     return controller -> {
-      controller.round(hash);
-      similar.find(controller);
+      duplicates.find(controller);
       components.run(controller);
       controller.pass(tellRoots);
       controller.pass(gather);
@@ -93,7 +57,7 @@ public final class Dedup implements Job {
   }
 
   /** Sends each document's id to a key of its group's own. */
-  private static void gather(Partition partition, IdMail ids, Mailbox roots, IdMail members) {
+  private static void gather(Partition partition, ByteMail ids, Mailbox roots, ByteMail members) {
     Mailbox.Reader root = partition.of(roots).read();
     Mailbox.Reader own = partition.of(ids.mailbox()).read();
     while (own.nextKey() && own.nextMessage()) {
@@ -107,7 +71,7 @@ public final class Dedup implements Job {
    * One reader finds a group's smallest id, and another follows it, so a group may be of any size.
    */
   private static void write(
-      Partition partition, IdMail members, GraphInput.Ids kind, Output.Lines lines) {
+      Partition partition, ByteMail members, Duplicates duplicates, Output.Lines lines) {
     Mailbox.Reader ahead = partition.of(members.mailbox()).read();
     Mailbox.Reader behind = partition.of(members.mailbox()).read();
     while (ahead.nextKey() && ahead.nextMessage() && behind.nextKey()) {
@@ -117,7 +81,8 @@ public final class Dedup implements Job {
         smallest = Arrays.compareUnsigned(id, smallest) < 0 ? id : smallest;
       }
       while (behind.nextMessage()) {
-        Document.write(Document.write(lines, members.read(behind), kind), smallest, kind).endLine();
+        duplicates.writeId(partition, lines, members.read(behind));
+        duplicates.writeId(partition, lines, smallest).endLine();
       }
     }
   }

@@ -12,8 +12,6 @@ import tessera.api.Partition;
 import tessera.api.Partitioner;
 import tessera.api.Tables;
 import tessera.graph.BuiltGraph;
-import tessera.graph.GraphInput;
-import tessera.graph.components.WeakComponents;
 
 /**
  * Finds the pairs of similar documents in three rounds, by locality-sensitive hashing. Documents
@@ -52,12 +50,7 @@ final class SimilarPairs {
   SimilarPairs(Tables tables, Keys documents, double similarity) {
     this.similarity = similarity;
     bandLength = MinHash.bandLength(similarity);
-    pairs =
-        BuiltGraph.declare(
-            tables,
-            "pairs",
-            BuiltGraph.Edges.of(GraphInput.Use.FOLLOW).bothWays(),
-            WeakComponents.MEMORY);
+    pairs = Duplicates.declarePairs(tables);
     buckets = tables.mailbox("buckets", Partitioner.hash(), 2);
     signatures = tables.mailbox("signatures", documents, MinHash.SIGNATURE_LONGS, Lifetime.JOB);
     proposals = tables.mailbox("proposals", documents, 1);

@@ -32,9 +32,8 @@ final class Assignments {
   /** A kernel sends its changes to sums whenever they have this many elements. */
   private static final int MOST_HELD_ELEMENTS = 2 << 20;
 
-  private final Points points;
+  private final Training training;
   private final CentroidTable table;
-  private final int probes;
   private final ObjectTable<Long, int[]> saved;
   private final Derived<Bounds> bounds;
 
@@ -49,17 +48,16 @@ final class Assignments {
     }
   }
 
-  Assignments(Tables tables, Points points, CentroidTable table, int probes) {
-    this.points = points;
+  Assignments(Tables tables, Training training, CentroidTable table) {
+    this.training = training;
     this.table = table;
-    this.probes = probes;
     Partitioner inTurn = (key, partitions) -> (int) (key % partitions);
     // Its rows are only ever put.
     saved = tables.objects("clusters", inTurn, Codec.INTS, (one, _) -> one, Lifetime.JOB);
-    bounds = tables.derived("bounds", partition -> new Bounds(partition.of(points).size()));
+    bounds = tables.derived("bounds", partition -> new Bounds(training.of(partition).size()));
   }
 
-  /** Assigns a partition's points, updates the tables, and returns the summed squared distances. */
+  /** Assigns a partition's points, updates the tables, and returns their summed distances. */
   ExactTotal renew(Partition partition, Progress progress) {
     ExactTotal cost = new ExactTotal();
     Changes changes = new Changes(partition.of(table.sums), partition.get(table.all));
@@ -69,7 +67,7 @@ final class Assignments {
             partition.get(table.all),
             progress,
             (point, before) -> {
-              cost.add(point.distance());
+              cost.add(training.metric().distance(point.distance()));
               if (before != point.nearest()) {
                 changes.add(point, point.nearest(), 1);
                 if (before != Query.NONE) {
@@ -90,7 +88,7 @@ final class Assignments {
   /** Returns each point's new cluster. The visitor gets each point with its saved one. */
   int[] search(
       Partition partition, Centroids centroids, Progress progress, ObjIntConsumer<Query> visitor) {
-    Points.View own = partition.of(points);
+    Points.View own = training.of(partition);
     long first = own.first();
     int[] clusters = savedClusters(partition, own.size());
     Bounds known = partition.get(bounds);
@@ -103,7 +101,7 @@ final class Assignments {
     Nearest search =
         new Nearest(
             centroids,
-            probes,
+            training.probes(),
             point -> {
               int place = (int) (point.number - first);
               visitor.accept(point, clusters[place]);

@@ -1,12 +1,12 @@
 package tessera.jobs.kmeans;
 
 import java.util.Arrays;
-import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
+import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.Kernel;
 import tessera.api.Lifetime;
@@ -25,7 +25,7 @@ import tessera.api.Tables;
  * <p>A point's luck depends on its values, and not on its number. So equal points count as one, and
  * are never drawn together.
  */
-record BatchedStart(Points points, CentroidTable table, int clusters, long seed) {
+record BatchedStart(Pool pool, CentroidTable table, long seed) {
   /** The numbers of a batch pass through the program. */
   private static final int MOST_IN_BATCH = 1 << 16;
 
@@ -50,23 +50,23 @@ record BatchedStart(Points points, CentroidTable table, int clusters, long seed)
               hashes[(int) (number - own.first())] = hash(values, offset, own.dimensions()));
     }
 
-    void cover(Points.View own, List<double[]> added) {
+    void cover(Points.View own, Centroids added) {
       Nearest.findAll(
           own,
-          new Centroids(added),
+          added,
           point -> {
             int place = (int) (point.number - own.first());
             squared[place] = Math.min(squared[place], point.distance());
           });
-      covered += added.size();
+      covered += added.count();
     }
   }
 
-  Start declare(Tables tables) {
-    ObjectTable<Long, double[]> adopted = CentroidTable.rowsIn(tables, "adopted", Lifetime.ROUND);
-    Replica<SortedMap<Long, double[]>> latest = tables.replicated("latest", adopted, TreeMap::new);
+  ObjIntConsumer<Controller> declare(Tables tables) {
+    ObjectTable<Long, Centroid> adopted = CentroidTable.rowsIn(tables, "adopted", Lifetime.ROUND);
+    Replica<SortedMap<Long, Centroid>> latest = tables.replicated("latest", adopted, TreeMap::new);
     Derived<Distances> distances =
-        tables.derived("distances", partition -> new Distances(partition.of(points)));
+        tables.derived("distances", partition -> new Distances(pool.of(partition)));
     Aggregate<Sample> drawn = tables.aggregate("batch", Sample.CODEC, Sample::merge);
     Kernel<Integer> draw =
         tables.kernel(
@@ -80,7 +80,7 @@ record BatchedStart(Points points, CentroidTable table, int clusters, long seed)
             Codec.ofRecord(Batch.class),
             (partition, batch) -> adopt(partition, batch, adopted));
     Kernel<Integer> repeat = tables.kernel("repeat-first", Codec.INT, this::repeatFirst);
-    return controller ->
+    return (controller, clusters) ->
         controller.loop(
             Codec.INT,
             0,
@@ -101,7 +101,7 @@ record BatchedStart(Points points, CentroidTable table, int clusters, long seed)
    * The points of a batch do not repel each other. So a batch is small beside the centroids so far,
    * and beside those to come, when few places are left that need one.
    */
-  private int batchAfter(int count) {
+  private static int batchAfter(int count, int clusters) {
     int left = clusters - count;
     return Math.clamp(
         Math.min(count / 2, Math.max(left / 4, clusters / 64)), 1, Math.min(left, MOST_IN_BATCH));
@@ -110,21 +110,19 @@ record BatchedStart(Points points, CentroidTable table, int clusters, long seed)
   private Sample draw(
       Partition partition,
       Distances distances,
-      Replica<SortedMap<Long, double[]>> latest,
+      Replica<SortedMap<Long, Centroid>> latest,
       int count) {
-    Points.View own = partition.of(points);
+    Points.View own = pool.of(partition);
     if (distances.covered < count) {
       // The latest batch is enough, unless a recovery has dropped the distances.
-      SortedMap<Long, double[]> batch = partition.get(latest);
+      SortedMap<Long, Centroid> batch = partition.get(latest);
       distances.cover(
           own,
           batch.firstKey() == distances.covered
-              ? List.copyOf(batch.values())
-              : IntStream.range(distances.covered, count)
-                  .mapToObj(partition.get(table.all)::get)
-                  .toList());
+              ? new Centroids(batch.values().stream())
+              : partition.get(table.all).range(distances.covered, count));
     }
-    Sample sample = new Sample(batchAfter(count), 0);
+    Sample sample = new Sample(batchAfter(count, pool.clusters(partition)), 0);
     float[] none = {};
     for (int place = 0; place < own.size(); place++) {
       double weight = count == 0 ? 1 : distances.squared[place];
@@ -139,26 +137,24 @@ record BatchedStart(Points points, CentroidTable table, int clusters, long seed)
     return sample;
   }
 
-  private void adopt(Partition partition, Batch batch, ObjectTable<Long, double[]> adopted) {
-    Points.View own = partition.of(points);
+  private void adopt(Partition partition, Batch batch, ObjectTable<Long, Centroid> adopted) {
+    Points.View own = pool.of(partition);
     own.forEach(
+        number -> Arrays.binarySearch(batch.sortedNumbers, number) >= 0,
         (number, values, offset) -> {
-          int place = Arrays.binarySearch(batch.sortedNumbers, number);
-          if (place >= 0) {
-            double[] centroid = Centroids.widen(values, offset, own.dimensions());
-            long index = (long) batch.first + place;
-            table.put(partition, index, centroid);
-            partition.of(adopted).put(index, centroid);
-          }
+          Centroid centroid = Centroid.of(values, offset, own.dimensions());
+          long index = (long) batch.first + Arrays.binarySearch(batch.sortedNumbers, number);
+          table.put(partition, index, centroid);
+          partition.of(adopted).put(index, centroid);
         });
   }
 
   /** There are too few distinct points, so the remaining clusters stay empty. */
   private void repeatFirst(Partition partition, int count) {
     for (long index = (long) count + partition.index();
-        index < clusters;
+        index < pool.clusters(partition);
         index += partition.count()) {
-      table.put(partition, index, partition.get(table.all).get(0));
+      table.put(partition, index, partition.get(table.all).row(0));
     }
   }
 

@@ -22,8 +22,8 @@ final class CentroidFile {
   private final Kernel<Codec.Nothing> send;
   private final Optional<Kernel<Codec.Nothing>> stream;
 
-  CentroidFile(Tables tables, CentroidTable table) {
-    output = tables.output();
+  CentroidFile(Tables tables, CentroidTable table, Output output) {
+    this.output = output;
     content = tables.aggregate("fvecs", Codec.BYTES, (only, _) -> only);
     send =
         tables.kernel(

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.LongStream;
 import tessera.api.Lifetime;
 import tessera.api.ObjectTable;
@@ -13,13 +14,17 @@ import tessera.api.Points;
 import tessera.api.Replica;
 import tessera.api.Tables;
 
-/** The centroids and the sums of their points, by index. One partition holds both for a cluster. */
+/**
+ * The centroids and the sums of their points, by index. One partition holds both for a cluster.
+ * Centroids that are trained on a sample are rounded to floats in each round, and others are
+ * doubles.
+ */
 final class CentroidTable {
-  /** As a double in the replica, and as a short and a float in the filters. */
-  private static final int REPLICATED_BYTES = 14;
+  /** A row of a table, its pending changes, and the version that is being saved. */
+  private static final int VERSIONS = 3;
 
-  /** A centroid and a sum, each with its pending changes and the version that is being saved. */
-  private static final int PARTITIONED_BYTES = 64;
+  /** For all those versions of a sum, which has one layer of doubles or two. */
+  private static final int SUM_BYTES = 40;
 
   /** What a row takes beside its elements, counted in elements. */
   private static final int ROW_OVERHEAD = 8;
@@ -27,12 +32,14 @@ final class CentroidTable {
   final ObjectTable<Long, ClusterSum> sums;
   final Replica<Centroids> all;
   final Replica<Rounded> rounded;
-  private final ObjectTable<Long, double[]> rows;
+  private final ObjectTable<Long, Centroid> rows;
+  private final Training training;
 
   /** The centroids as they are written, and the furthest that rounding to floats moved one. */
   record Rounded(Centroids centroids, double moved) {}
 
-  CentroidTable(Tables tables) {
+  CentroidTable(Tables tables, Training training) {
+    this.training = training;
     rows = rowsIn(tables, "centroids", Lifetime.JOB);
     sums =
         tables.objects(
@@ -42,19 +49,25 @@ final class CentroidTable {
   }
 
   /** A table whose rows are only ever put. */
-  static ObjectTable<Long, double[]> rowsIn(Tables tables, String name, Lifetime lifetime) {
-    return tables.objects(name, Partitioner.hash(), RowCodec.INSTANCE, (one, _) -> one, lifetime);
+  static ObjectTable<Long, Centroid> rowsIn(Tables tables, String name, Lifetime lifetime) {
+    return tables.objects(name, Partitioner.hash(), Centroid.CODEC, (one, _) -> one, lifetime);
   }
 
-  static Points.Memory memoryFor(long clusters, int dimensions) {
+  /**
+   * A worker has each element in the replica, and as a short and perhaps a float in the filters.
+   */
+  static Points.Memory memoryFor(long clusters, int dimensions, boolean sampled, boolean trains) {
     long elements = clusters * (dimensions + ROW_OVERHEAD);
+    int rowBytes = trains && !sampled ? Double.BYTES : Float.BYTES;
+    int filterBytes =
+        Short.BYTES + (DistanceBounds.keepsFloats(clusters * dimensions) ? Float.BYTES : 0);
     return new Points.Memory(
         String.format(Locale.ROOT, "%,d centroids of %,d dimensions", clusters, dimensions),
-        elements * REPLICATED_BYTES,
-        elements * PARTITIONED_BYTES);
+        elements * (rowBytes + filterBytes),
+        elements * (VERSIONS * rowBytes + (trains ? SUM_BYTES : 0)));
   }
 
-  void put(Partition partition, long index, double[] centroid) {
+  void put(Partition partition, long index, Centroid centroid) {
     partition.of(rows).put(index, centroid);
   }
 
@@ -66,32 +79,42 @@ final class CentroidTable {
     partition
         .of(sums)
         .forEach(
-            (index, sum) -> {
-              if (sum.count() > 0) {
-                double[] mean = sum.mean();
-                double[] before = partition.of(rows).get(index).orElseThrow();
-                if (!Arrays.equals(mean, before)) {
-                  put(partition, index, mean);
-                  furthest[0] = Math.max(furthest[0], Centroids.distance(mean, before));
-                }
-              }
-            });
+            (index, sum) ->
+                centroidOf(sum)
+                    .ifPresent(
+                        next -> furthest[0] = Math.max(furthest[0], move(partition, index, next))));
     return furthest[0];
   }
 
-  private static Centroids inOrder(Map<Long, double[]> rows) {
-    return new Centroids(
-        LongStream.range(0, rows.size())
-            .mapToObj(index -> Objects.requireNonNull(rows.get(index)))
-            .toList());
+  private Optional<double[]> centroidOf(ClusterSum sum) {
+    return Optional.of(sum)
+        .filter(some -> some.count() > 0)
+        .flatMap(some -> training.metric().centroid(some.mean()))
+        .map(exact -> training.isSampled() ? Centroids.widen(Centroids.narrow(exact)) : exact);
   }
 
-  private static Rounded round(Map<Long, double[]> rows) {
+  private double move(Partition partition, long index, double[] next) {
+    double[] before = partition.of(rows).get(index).orElseThrow().doubles();
+    if (!Arrays.equals(next, before)) {
+      put(partition, index, Centroid.of(next));
+    }
+    return Centroids.distance(next, before);
+  }
+
+  private static Centroids inOrder(Map<Long, Centroid> rows) {
+    return new Centroids(
+        LongStream.range(0, rows.size())
+            .mapToObj(index -> Objects.requireNonNull(rows.get(index))));
+  }
+
+  private static Rounded round(Map<Long, Centroid> rows) {
     double furthest = 0;
-    for (double[] row : rows.values()) {
-      double[] rounded = Centroids.widen(Centroids.narrow(row));
-      furthest = Math.max(furthest, Centroids.distance(row, rounded));
-      System.arraycopy(rounded, 0, row, 0, row.length);
+    for (Map.Entry<Long, Centroid> row : rows.entrySet()) {
+      if (row.getValue() instanceof Centroid.Doubles exact) {
+        row.setValue(new Centroid.Floats(exact.floats()));
+        furthest =
+            Math.max(furthest, Centroids.distance(exact.doubles(), row.getValue().doubles()));
+      }
     }
     return new Rounded(inOrder(rows), furthest);
   }

@@ -2,8 +2,10 @@ package tessera.jobs.kmeans;
 
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Codec;
 
@@ -11,15 +13,19 @@ import tessera.api.Codec;
 final class Centroids {
   /** For centroids that are points of the input. */
   static final Codec<Centroids> FLOAT_CODEC =
-      Codec.listOf(Codec.FLOATS.as(Centroids::widen, Centroids::narrow))
-          .as(Centroids::new, centroids -> List.of(centroids.rows));
+      Codec.listOf(Codec.FLOATS.<Centroid>as(Centroid.Floats::new, Centroid::floats))
+          .as(rows -> new Centroids(rows.stream()), centroids -> List.of(centroids.rows));
 
-  private final double[][] rows;
+  private final Centroid[] rows;
   private @Nullable DistanceBounds bounds;
   private @Nullable Groups groups;
 
   Centroids(List<double[]> rows) {
-    this.rows = rows.toArray(double[][]::new);
+    this(rows.stream().map(Centroid::of));
+  }
+
+  Centroids(Stream<Centroid> rows) {
+    this.rows = rows.toArray(Centroid[]::new);
   }
 
   int count() {
@@ -27,11 +33,21 @@ final class Centroids {
   }
 
   int dimensions() {
-    return rows[0].length;
+    return rows[0].length();
   }
 
-  double[] get(int index) {
+  Centroid row(int index) {
     return rows[index];
+  }
+
+  /** Those from an index up to another. */
+  Centroids range(int from, int to) {
+    return new Centroids(Arrays.stream(rows, from, to));
+  }
+
+  /** It may be a copy. */
+  double[] get(int index) {
+    return rows[index].doubles();
   }
 
   /** Built on first use, and shared by all of a worker's kernels. */
@@ -61,8 +77,8 @@ final class Centroids {
     bytes.order(ByteOrder.LITTLE_ENDIAN);
     for (int index = from; index < to; index++) {
       bytes.putInt(dimensions());
-      for (double value : rows[index]) {
-        bytes.putFloat((float) value);
+      for (float value : rows[index].floats()) {
+        bytes.putFloat(value);
       }
     }
     return bytes.array();
@@ -77,13 +93,9 @@ final class Centroids {
   }
 
   static double[] widen(float[] values) {
-    return widen(values, 0, values.length);
-  }
-
-  static double[] widen(float[] values, int offset, int count) {
-    double[] wide = new double[count];
-    for (int i = 0; i < count; i++) {
-      wide[i] = values[offset + i];
+    double[] wide = new double[values.length];
+    for (int i = 0; i < values.length; i++) {
+      wide[i] = values[i];
     }
     return wide;
   }

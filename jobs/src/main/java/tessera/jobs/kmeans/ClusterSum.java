@@ -101,7 +101,7 @@ final class ClusterSum {
     out.writeLong(count);
     out.writeInt(layers.size());
     for (double[] layer : layers) {
-      RowCodec.INSTANCE.write(layer, out);
+      Centroid.CODEC.write(Centroid.of(layer), out);
     }
   }
 
@@ -109,7 +109,7 @@ final class ClusterSum {
     ClusterSum sum = new ClusterSum();
     sum.count = in.readLong();
     for (int left = in.readInt(); left > 0; left--) {
-      sum.layers.add(RowCodec.INSTANCE.read(in));
+      sum.layers.add(Centroid.CODEC.read(in).doubles());
     }
     return sum;
   }

@@ -39,10 +39,10 @@ final class DistanceBounds {
     }
 
     synchronized FloatFilter.Columns floats() {
-      if (floats == null) {
-        floats = new FloatFilter.Columns(DistanceBounds.this, members);
-      }
-      return floats;
+      FloatFilter.Columns columns =
+          floats != null ? floats : new FloatFilter.Columns(DistanceBounds.this, members);
+      floats = keepsFloats((long) centroids.count() * centre.length) ? columns : null;
+      return columns;
     }
 
     synchronized ShortFilter.Columns shorts() {
@@ -67,6 +67,11 @@ final class DistanceBounds {
     }
   }
 
+  /** Few searches change from shorts to floats, so a large model does not keep room for both. */
+  static boolean keepsFloats(long elements) {
+    return elements <= 1 << 28;
+  }
+
   /**
    * Kernels that start together share this work, where their searches would wait for each other.
    */
@@ -89,10 +94,12 @@ final class DistanceBounds {
   private static float[] middleOf(Centroids centroids) {
     float[] middle = new float[centroids.dimensions()];
     double[] column = new double[Math.min(centroids.count(), CENTRE_SAMPLES)];
+    double[][] samples = new double[column.length][];
+    Arrays.setAll(
+        samples, at -> centroids.get((int) ((long) at * centroids.count() / column.length)));
     for (int i = 0; i < middle.length; i++) {
       for (int sample = 0; sample < column.length; sample++) {
-        column[sample] =
-            centroids.get((int) ((long) sample * centroids.count() / column.length))[i];
+        column[sample] = samples[sample][i];
       }
       Arrays.sort(column);
       middle[i] = (float) column[column.length / 2];

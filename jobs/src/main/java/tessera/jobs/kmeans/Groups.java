@@ -44,7 +44,7 @@ record Groups(Centroids centres, DistanceBounds members) {
             Nearest.EXACT,
             found -> groups.get(found.nearest()).accept((int) found.number));
     for (int index = 0; index < centroids.count(); index++) {
-      search.add(index, Centroids.narrow(centroids.get(index)), 0);
+      search.add(index, centroids.row(index).floats(), 0);
     }
     search.flush();
     return groups.stream()

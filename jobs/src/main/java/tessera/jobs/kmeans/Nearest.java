@@ -30,16 +30,22 @@ final class Nearest {
 
   /** The sink gets each point when its search is over, and must not keep it. */
   Nearest(Centroids centroids, int probes, Consumer<Query> sink) {
+    this(centroids, probes, 1, sink);
+  }
+
+  /** The same for so many nearest centroids of each point. */
+  Nearest(Centroids centroids, int probes, int kept, Consumer<Query> sink) {
     this.sink = sink;
     int groups = Groups.countFor(centroids.count());
     if (probes >= groups) {
       // Many stripes come from memory, once for each batch.
-      batch = queries(Filter.SLOTS * Math.clamp(centroids.count() / Simd.COLUMNS, 1, 8), 1);
+      batch = queries(Filter.SLOTS * Math.clamp(centroids.count() / Simd.COLUMNS, 1, 8), kept);
       search = new Search(centroids.bounds(), batch);
       probing = new Query[0];
       groupSearch = null;
     } else {
-      batch = queries(Math.clamp(POINTS_PER_GROUP * groups / probes, Filter.SLOTS, MOST_POINTS), 1);
+      batch =
+          queries(Math.clamp(POINTS_PER_GROUP * groups / probes, Filter.SLOTS, MOST_POINTS), kept);
       search = new Search(centroids.groups().members(), batch);
       probing = queries(batch.length, Math.min(probes, centroids.groups().centres().count()));
       groupSearch = new Search(centroids.groups().centres().bounds(), probing);

@@ -21,7 +21,7 @@ final class PlusPlus {
     this.weights = weights;
     random = new Random(seed);
     asPoints = new float[candidates.count()][];
-    Arrays.setAll(asPoints, index -> Centroids.narrow(candidates.get(index)));
+    Arrays.setAll(asPoints, index -> candidates.row(index).floats());
   }
 
   /** Repeats the first candidate if there are too few distinct ones; those clusters stay empty. */
@@ -52,10 +52,11 @@ final class PlusPlus {
 
   /** Each candidate's weighted squared distance from the picks, if this one were picked too. */
   private double[] costsWith(int pick, double[] costs) {
+    double[] picked = candidates.get(pick);
     double[] lowered = new double[costs.length];
     for (int i = 0; i < costs.length; i++) {
       if (costs[i] > 0) {
-        double distance = Simd.squaredDistance(asPoints[i], 0, candidates.get(pick), lanes);
+        double distance = Simd.squaredDistance(asPoints[i], 0, picked, lanes);
         lowered[i] = Math.min(costs[i], weights[i] * distance);
       }
     }

@@ -3,7 +3,7 @@ package tessera.jobs.kmeans;
 import java.util.Arrays;
 
 /** A point, and the few nearest centroids that it has been offered: by distance, and then index. */
-final class Query {
+sealed class Query permits NearPairs.Within {
   static final int NONE = -1;
 
   long number;
@@ -14,7 +14,7 @@ final class Query {
   double others;
 
   final int[] kept;
-  private final double[] distances;
+  final double[] distances;
 
   Query(int count) {
     kept = new int[count];
@@ -37,6 +37,11 @@ final class Query {
   /** The squared distance of the last that it keeps. */
   double distance() {
     return distances[distances.length - 1];
+  }
+
+  /** Whether the distance of a centroid that the floors leave could tell it anything. */
+  boolean wants(int index) {
+    return index != nearest();
   }
 
   void offer(int index, double distance) {

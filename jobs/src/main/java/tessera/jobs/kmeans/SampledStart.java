@@ -4,9 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ObjDoubleConsumer;
-import java.util.stream.IntStream;
+import java.util.function.ObjIntConsumer;
 import tessera.api.Aggregate;
 import tessera.api.Codec;
+import tessera.api.Controller;
 import tessera.api.Derived;
 import tessera.api.Kernel;
 import tessera.api.Partition;
@@ -21,7 +22,7 @@ import tessera.api.Tables;
  * <p>A pass keeps the points whose exponential waiting times are shortest. That needs no total of
  * the distances, and a point's time depends only on the seed, the pass and its number.
  */
-record SampledStart(Points points, CentroidTable table, int clusters, long seed) {
+record SampledStart(Pool pool, CentroidTable table, long seed) {
   private static final int PASSES = 3;
 
   /** Whether the pick, which runs on one core, takes at most a second or two. */
@@ -46,11 +47,11 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
       }
       Nearest.findAll(
           own,
-          new Centroids(IntStream.range(from, all.count()).mapToObj(all::get).toList()),
+          all.range(from, all.count()),
           point -> {
             int place = (int) (point.number - own.first());
             double before =
-                Simd.squaredDistance(point.values, point.offset, all.get(indexes[place]), lanes);
+                all.row(indexes[place]).squaredDistance(point.values, point.offset, lanes);
             if (point.distance() < before) {
               indexes[place] = from + point.nearest();
             }
@@ -72,7 +73,7 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
     }
   }
 
-  Start declare(Tables tables) {
+  ObjIntConsumer<Controller> declare(Tables tables) {
     Derived<Closest> closest = tables.derived("closest", _ -> new Closest());
     Shared<Centroids> candidates = tables.shared("candidates", Centroids.FLOAT_CODEC);
     Aggregate<Sample> drawn = tables.aggregate("drawn", Sample.CODEC, Sample::merge);
@@ -89,7 +90,7 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
             partition ->
                 partition.update(
                     weights,
-                    partition.get(closest).weigh(partition.of(points), partition.get(candidates))));
+                    partition.get(closest).weigh(pool.of(partition), partition.get(candidates))));
     // A kernel, for its SIMD and so that a replayed program need not do it again.
     Kernel<long[]> pick =
         tables.kernel(
@@ -98,13 +99,13 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
             (partition, counts) -> {
               if (partition.index() == 0) {
                 PlusPlus choice = new PlusPlus(partition.get(candidates), counts, seed);
-                Centroids picked = choice.pick(clusters);
-                for (int index = 0; index < clusters; index++) {
-                  table.put(partition, index, picked.get(index));
+                Centroids picked = choice.pick(pool.clusters(partition));
+                for (int index = 0; index < picked.count(); index++) {
+                  table.put(partition, index, picked.row(index));
                 }
               }
             });
-    return controller -> {
+    return (controller, _) -> {
       List<double[]> found = new ArrayList<>();
       for (int pass = 0; pass <= PASSES; pass++) {
         controller.pass(draw, pass);
@@ -115,15 +116,14 @@ record SampledStart(Points points, CentroidTable table, int clusters, long seed)
       controller.pass(pick, controller.get(weights).orElseThrow());
       // Every checkpoint would otherwise hold all the candidates.
       controller.set(candidates, new Centroids(found.subList(0, 1)));
-      return clusters;
     };
   }
 
   /** Pass 0 draws one point evenly. */
   private Sample draw(
       Partition partition, Closest closest, Shared<Centroids> candidates, int pass) {
-    Points.View own = partition.of(points);
-    Sample sample = new Sample(pass == 0 ? 1 : 2 * clusters, own.dimensions());
+    Points.View own = pool.of(partition);
+    Sample sample = new Sample(pass == 0 ? 1 : 2 * pool.clusters(partition), own.dimensions());
     if (pass == 0) {
       own.forEach(
           (number, values, offset) ->

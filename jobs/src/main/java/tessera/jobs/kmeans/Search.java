@@ -78,7 +78,7 @@ final class Search {
     int key = lowestKey;
     while (key < Simd.TRIED && floorOf(key) <= point.distance()) {
       int column = key & (Simd.COLUMNS - 1);
-      if (members[column] != point.nearest() && !offer(point, members[column])) {
+      if (point.wants(members[column]) && !offer(point, members[column])) {
         saved -= FLOORS_PER_DISTANCE;
       }
       key = Simd.lowest(keys, width, column);
@@ -93,7 +93,7 @@ final class Search {
   /** Returns false if a perfect filter would have ruled the centroid out. */
   boolean offer(Query point, int index) {
     double distance =
-        Simd.squaredDistance(point.values, point.offset, bounds.centroids.get(index), lanes);
+        bounds.centroids.row(index).squaredDistance(point.values, point.offset, lanes);
     point.offer(index, distance);
     return distance <= point.distance();
   }

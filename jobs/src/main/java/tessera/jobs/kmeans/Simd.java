@@ -73,6 +73,36 @@ final class Simd {
       double difference = values[offset + i] - centroid[i];
       lanes[i - whole] += difference * difference;
     }
+    return total(lanes);
+  }
+
+  /** The same for a centroid of floats. */
+  static double squaredDistance(float[] values, int offset, float[] centroid, double[] lanes) {
+    int whole = centroid.length & -DISTANCE_LANES;
+    for (int lane = 0; lane < DISTANCE_LANES; lane += DOUBLES.length()) {
+      DoubleVector sum = DoubleVector.zero(DOUBLES);
+      for (int i = lane; i < whole; i += DISTANCE_LANES) {
+        DoubleVector point =
+            (DoubleVector)
+                FloatVector.fromArray(HALF_FLOATS, values, offset + i)
+                    .convertShape(VectorOperators.F2D, DOUBLES, 0);
+        DoubleVector other =
+            (DoubleVector)
+                FloatVector.fromArray(HALF_FLOATS, centroid, i)
+                    .convertShape(VectorOperators.F2D, DOUBLES, 0);
+        DoubleVector difference = point.sub(other);
+        sum = sum.add(difference.mul(difference));
+      }
+      sum.intoArray(lanes, lane);
+    }
+    for (int i = whole; i < centroid.length; i++) {
+      double difference = values[offset + i] - (double) centroid[i];
+      lanes[i - whole] += difference * difference;
+    }
+    return total(lanes);
+  }
+
+  private static double total(double[] lanes) {
     return ((lanes[0] + lanes[1]) + (lanes[2] + lanes[3]))
         + ((lanes[4] + lanes[5]) + (lanes[6] + lanes[7]));
   }

@@ -1,5 +1,8 @@
 package tessera.jobs.kmeans;
 
+import java.util.Optional;
+import java.util.function.LongUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import tessera.api.BadInputException;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -10,22 +13,33 @@ import tessera.api.Tables;
 
 /** A way to choose the first centroids. It uses passes, so that rounds are Lloyd's iterations. */
 interface Start {
+  /** With a sample, the rounds are too short for a pick on one core among more. */
+  int MOST_PICKED_FOR_A_SAMPLE = 256;
+
   /** Fills the table of centroids, and returns their number. */
   int choose(Controller controller);
 
-  /** Centroids from a file, which is loaded and checked as any other table of points is. */
-  static Start given(Tables tables, Points points, CentroidTable table, String location) {
+  /** Centroids from a file, which is read and checked as any other table of points is. */
+  static Start given(Tables tables, Training training, CentroidTable table, Settings settings) {
+    Points points = training.points();
     Points given =
-        Points.declare(tables, "initial", FileInput.of(location), CentroidTable::memoryFor);
+        Points.declare(
+            tables,
+            "initial",
+            FileInput.of(settings.centroids().orElseThrow()),
+            new Points.Use(
+                Optional.of(settings::memoryFor),
+                points.use().nonZero(),
+                Optional.of(new Points.Streamed(_ -> 0, 0, Integer.MAX_VALUE))));
     Kernel<Codec.Nothing> gather =
         tables.kernel(
             "gather",
             partition -> {
               Points.View own = partition.of(given);
-              own.forEach(
+              Points.Visitor put =
                   (number, values, offset) ->
-                      table.put(
-                          partition, number, Centroids.widen(values, offset, own.dimensions())));
+                      table.put(partition, number, Centroid.of(values, offset, own.dimensions()));
+              own.stream(0, batch -> training.metric().view(batch).forEach(put));
             });
     return controller -> {
       int found = given.dimensions(controller);
@@ -34,32 +48,52 @@ interface Start {
         throw new BadInputException(
             "%s: the centroids have %d dimensions, but the vectors of %s have %d"
                 .formatted(given.location(), found, points.location(), expected));
+      } else if (!settings.onlyAssigns()) {
+        checkCount(controller, training, given.count(controller), given.location());
       }
-      checkCount(controller, points, given.count(controller), given.location());
       controller.pass(gather);
       return Math.toIntExact(given.count(controller));
     };
   }
 
-  /** Points of the input, which depend only on the input and the seed. */
-  static Start drawn(Tables tables, Points points, CentroidTable table, int clusters, long seed) {
-    Start few = new SampledStart(points, table, clusters, seed).declare(tables);
-    Start many = new BatchedStart(points, table, clusters, seed).declare(tables);
+  /**
+   * Points of the input, which depend only on the input and the seed.
+   *
+   * @param clustersFor how many, for the count of the input
+   */
+  static Start drawn(
+      Tables tables,
+      Training training,
+      CentroidTable table,
+      LongUnaryOperator clustersFor,
+      long seed) {
+    Pool pool = new Pool(tables, training, seed);
+    ObjIntConsumer<Controller> few = new SampledStart(pool, table, seed).declare(tables);
+    ObjIntConsumer<Controller> many = new BatchedStart(pool, table, seed).declare(tables);
     return controller -> {
-      checkCount(controller, points, clusters, "--k");
-      return (SampledStart.isQuick(clusters, points.dimensions(controller)) ? few : many)
-          .choose(controller);
+      int clusters = (int) clustersFor.applyAsLong(training.points().count(controller));
+      checkCount(controller, training, clusters, "--k");
+      pool.fill(controller, clusters);
+      boolean picks =
+          SampledStart.isQuick(clusters, training.points().dimensions(controller))
+              && (!training.isSampled() || clusters <= MOST_PICKED_FOR_A_SAMPLE);
+      (picks ? few : many).accept(controller, clusters);
+      return clusters;
     };
   }
 
   /** Refuses a number of clusters that the points cannot fill, naming where it came from. */
   private static void checkCount(
-      Controller controller, Points points, long clusters, String origin) {
-    long count = points.count(controller);
+      Controller controller, Training training, long clusters, String origin) {
+    long count = training.points().count(controller);
     if (clusters > count) {
       throw new BadInputException(
           "%s: k is %d, but %s holds only %d vectors"
-              .formatted(origin, clusters, points.location(), count));
+              .formatted(origin, clusters, training.points().location(), count));
+    } else if (clusters > training.count(controller)) {
+      throw new BadInputException(
+          "%s: k is %d, but --sample takes only %d vectors; give it at least 64 for each cluster"
+              .formatted(origin, clusters, training.count(controller)));
     }
   }
 }

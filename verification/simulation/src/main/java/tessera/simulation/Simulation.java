@@ -111,6 +111,9 @@ public final class Simulation {
   /** In the billion seeds from this one, busy serving jobs meet {@link Fault#absentWorkers}. */
   public static final long FIRST_ABSENT_WORKER_SEED = 76_000_000_000L;
 
+  /** In the billion seeds from this one, jobs sample and stream vectors. */
+  public static final long FIRST_STREAMED_VECTORS_SEED = 790_000_000_000L;
+
   /** In the billion seeds from this one, hashed tables have so little memory that they spill. */
   public static final long FIRST_SPILLING_SEED = 780_000_000_000L;
 
@@ -390,6 +393,9 @@ public final class Simulation {
     }
     if (firstSeedOfRange == FIRST_BUILDING_SEED || firstSeedOfRange == FIRST_LOST_BUILDING_SEED) {
       return ComparedWorkload.building(cluster, name);
+    }
+    if (firstSeedOfRange == FIRST_STREAMED_VECTORS_SEED) {
+      return ComparedWorkload.streamingVectors(cluster, name);
     }
     if (firstSeedOfRange == FIRST_LENDING_SEED) {
       return LendingWorkload.random(cluster, name);

@@ -132,6 +132,15 @@ public class SimulationTest {
   }
 
   @Test
+  void jobsThatStreamVectorsGiveTheSameOutputWhateverFails() {
+    long first = Simulation.FIRST_STREAMED_VECTORS_SEED;
+    Seeds seeds = Seeds.run(first, first + 59, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached()).containsKeys("event: recovery", "faults during a recovery");
+  }
+
+  @Test
   void loadsGiveTheSameOutputWhateverFailsInAnyOfTheirSteps() {
     Seeds seeds = Seeds.run(Simulation.FIRST_LOAD_SEED, Simulation.FIRST_LOAD_SEED + 199, 5);
 

@@ -49,6 +49,15 @@ final class ColumnChunkReader {
     void skipValue();
 
     void consume();
+
+    default void skipRow(int presentLevel) {
+      do {
+        if (definitionLevel() == presentLevel) {
+          skipValue();
+        }
+        consume();
+      } while (repetitionLevel() > 0);
+    }
   }
 
   private record LibraryEntries(ColumnReader reader) implements Entries {
@@ -123,7 +132,8 @@ final class ColumnChunkReader {
       ColumnDescriptor column,
       ParquetColumns.Column wanted,
       PageReadStore rowGroup,
-      OpenSplit input)
+      OpenSplit input,
+      boolean asFloats)
       throws IOException {
     rules = input.rules;
     elementLevel = wanted.elementLevel();
@@ -156,13 +166,17 @@ final class ColumnChunkReader {
         new NonEmptyPages(
             rowGroup.getPageReader(column),
             page -> rules.isFirst() ? page : FooterCheck.checkRequired(page, column));
-    // A file need not give its writer's version. Without it, the library reads as safely as it can.
-    entries =
-        type == ValueType.TEXT && physicalType == PrimitiveTypeName.BINARY
-            ? new TextPages(column, pages)
-            : new LibraryEntries(
-                new ColumnReaderImpl(
-                    column, pages, new PrimitiveConverter() {}, /* writerVersion= */ null));
+    if (type == ValueType.TEXT && physicalType == PrimitiveTypeName.BINARY) {
+      entries = new TextPages(column, pages);
+    } else if (asFloats && isInList() && scale < 0 && FloatPages.reads(type, field)) {
+      entries = new FloatPages(column, pages);
+    } else {
+      // A file need not give its writer's version. Without it, the library reads most safely.
+      entries =
+          new LibraryEntries(
+              new ColumnReaderImpl(
+                  column, pages, new PrimitiveConverter() {}, /* writerVersion= */ null));
+    }
   }
 
   static ValueType typeOf(PrimitiveType column) {
@@ -227,6 +241,10 @@ final class ColumnChunkReader {
     into.missing[record] = atNullList();
     int count = record == 0 ? 0 : into.ends[record - 1];
     into.starts[record] = count;
+    if (entries instanceof FloatPages numbers) {
+      into.ends[record] = numbers.readRow(elementLevel, into, count);
+      return;
+    }
     do {
       boolean empty = atEmptyList();
       elements.reserve(count);
@@ -296,12 +314,7 @@ final class ColumnChunkReader {
   /** Passes over the next rows. */
   void skip(long rows) {
     for (long row = 0; row < rows; row++) {
-      do {
-        if (entries.definitionLevel() == presentLevel) {
-          entries.skipValue();
-        }
-        entries.consume();
-      } while (continuesRow());
+      entries.skipRow(presentLevel);
     }
   }
 

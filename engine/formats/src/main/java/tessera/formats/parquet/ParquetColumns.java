@@ -20,6 +20,7 @@ import tessera.core.input.TablePart;
 import tessera.formats.records.Schema;
 import tessera.formats.records.TableColumns;
 import tessera.formats.records.ValueType;
+import tessera.formats.records.Width;
 
 /**
  * A Parquet file's columns, and the fields of its structs under names such as {@code outlinks.url}.
@@ -172,6 +173,19 @@ final class ParquetColumns {
 
   ColumnDescriptor leafOf(Column column) {
     return all.getColumnDescription(column.path.toArray(String[]::new));
+  }
+
+  Width widthOf(int column) {
+    return widthOf(stores(column) ? all.getType(get(column).path.toArray(String[]::new)) : all);
+  }
+
+  static Width widthOf(Type type) {
+    return switch (type.getLogicalTypeAnnotation()) {
+      case LogicalTypeAnnotation.Float16LogicalTypeAnnotation _ -> Width.FLOAT16;
+      case LogicalTypeAnnotation.IntLogicalTypeAnnotation whole when whole.getBitWidth() == 8 ->
+          whole.isSigned() ? Width.INT8 : Width.UINT8;
+      case null, default -> Width.FLOAT32;
+    };
   }
 
   /** Also notes the fields within it. */

@@ -84,7 +84,7 @@ public final class ParquetRecords implements RecordFormat {
           RowGroup rows =
               decode(
                   input,
-                  () -> new RowGroup(group, leaves, wanted, range, deleted, listsAreNull, input));
+                  () -> new RowGroup(group, leaves, wanted, sink, deleted, listsAreNull, input));
           // Flushed apart from the decoding, so that what the sink throws is not taken for damage.
           while (decode(input, () -> rows.fill(batch, stored))) {
             for (int at = 0; at < selection.columns().size(); at++) {
@@ -127,7 +127,8 @@ public final class ParquetRecords implements RecordFormat {
           new Footer(
               schema,
               input.rules.isFirst() ? reader.getRecordCount() : checkedRows(input, reader),
-              valuesPerRow));
+              valuesPerRow,
+              IntStream.range(0, valuesPerRow.size()).mapToObj(columns::widthOf).toList()));
     }
   }
 
@@ -160,19 +161,21 @@ public final class ParquetRecords implements RecordFormat {
         PageReadStore group,
         List<ColumnDescriptor> leaves,
         List<ParquetColumns.Column> wanted,
-        RecordSink.RowRange range,
+        RecordSink sink,
         BitSet deleted,
         boolean listsAreNull,
         OpenSplit input)
         throws IOException {
       this.deleted = deleted;
       this.listsAreNull = listsAreNull;
+      RecordSink.RowRange range = sink.rows();
       long first = group.getRowIndexOffset().orElse(0L);
       row = Math.max(first, range.first());
       lastRow = Math.min(first + group.getRowCount(), range.end());
       columns = new ColumnChunkReader[leaves.size()];
       for (int i = 0; i < columns.length; i++) {
-        columns[i] = new ColumnChunkReader(leaves.get(i), wanted.get(i), group, input);
+        columns[i] =
+            new ColumnChunkReader(leaves.get(i), wanted.get(i), group, input, sink.takesFloats());
         columns[i].skip(row - first);
       }
     }

@@ -42,6 +42,9 @@ public final class RecordBatch {
 
     public Instant[] times = {};
 
+    /** If not null, it holds the elements of these lists. A null among them is NaN. */
+    public float @Nullable [] floats;
+
     /** From here on the type that the reals were stored in lacks some whole numbers. */
     public long exactBelow = 1L << 53;
 

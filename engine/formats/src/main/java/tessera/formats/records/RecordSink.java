@@ -79,6 +79,11 @@ public interface RecordSink {
    */
   default void requireComment(RecordBatch batch) {}
 
+  /** Whether a format may give lists of numbers as {@link RecordBatch.Column#floats}. */
+  default boolean takesFloats() {
+    return false;
+  }
+
   /** For Parquet: the rows that are wanted, of those in the split. */
   default RowRange rows() {
     return new RowRange(0, Long.MAX_VALUE);

@@ -51,8 +51,7 @@ public final class EarlierPoints {
       now.add(
           new PointFile(entry, file.encoding(), file.count(), file.headerBytes(), file.columns()));
     }
-    byte[] description =
-        Wire.encode(PointFiles.class, new PointFiles(then.dimensions(), then.idType(), now));
+    byte[] description = Wire.encode(PointFiles.class, then.in(now));
     return earlier.withLayout(new Layout(layout.fingerprint(), layout.partitions(), description));
   }
 

@@ -20,6 +20,7 @@ import tessera.core.input.Scan;
 import tessera.core.spi.FileStore;
 import tessera.core.step.TaskThread;
 import tessera.formats.compression.Compression;
+import tessera.formats.records.Width;
 import tessera.formats.vectors.PointFile.Encoding;
 
 /** Recognises and reads files in which every vector takes the same number of bytes. */
@@ -186,7 +187,7 @@ record PackedVectors(FileStore store, PointFile file, int dimensions) {
           checkLength(bytes, index * recordBytes, length - index * recordBytes, first);
           decode(bytes, floats, index, wanted, vector);
           try {
-            VectorSink.requireFinite(vector);
+            VectorSink.requireValid(vector, sink.needsDirection());
             sink.add(vector, at - from, null, 0);
           } catch (BadRecordException e) {
             String problem = placeOf(at) + "expected " + e.getMessage();
@@ -277,6 +278,9 @@ record PackedVectors(FileStore store, PointFile file, int dimensions) {
             : index * encoding.recordBytes(dimensions) + encoding.prefixBytes;
     if ((encoding == Encoding.FVECS || encoding == Encoding.NPY_FLOAT32) && !file.byColumn()) {
       floats.get(start / Float.BYTES, into);
+      return;
+    } else if (encoding.width() != Width.FLOAT32 && !file.byColumn()) {
+      encoding.width().unpack(bytes.array(), start, into, 0, into.length);
       return;
     }
     for (int i = 0, at = start; i < into.length; i++, at += stride) {

@@ -34,32 +34,31 @@ final class PartitionReader {
   }
 
   /**
-   * Fills a partition up to its first flaw, which is reported, so that the driver can name the
-   * earliest.
+   * Hands over a run's vectors up to its first flaw, which is reported, so that the driver can name
+   * the earliest. Where some may be skipped, their numbers count the bad ones of the whole input.
    */
-  SplitRead.Outcome fill(PointPartition partition) throws IOException {
+  SplitRead.Outcome readRun(Split run, VectorSink sink) throws IOException {
     String flaw = "";
     long fileFirst = 0;
     try {
       for (PointFile file : input.files()) {
-        long from = Math.max(0, partition.first - fileFirst);
-        long to = Math.min(file.count(), partition.first + partition.size - fileFirst);
+        long from = Math.max(0, run.start() - fileFirst);
+        long to = Math.min(file.count(), run.end() - fileFirst);
         if (from < to && file.piece().isEmpty()) {
-          read(file, from, to, (vector, _, ids, record) -> partition.add(vector, 0, ids, record));
+          read(file, from, to, sink);
         } else if (from < to) {
-          fillFromPiece(partition, file, from, to);
+          readFromPiece(file, from, to, sink);
         }
         fileFirst += file.count();
       }
     } catch (PackedVectors.Flaw e) {
       flaw = String.valueOf(e.getMessage());
     }
-    partition.finish();
     return new SplitRead.Outcome((int) checksum.getValue(), BadRecords.NONE, flaw.getBytes(UTF_8));
   }
 
   /** Only reading a piece from its start shows where its good vectors are. */
-  private void fillFromPiece(PointPartition partition, PointFile file, long from, long to)
+  private void readFromPiece(PointFile file, long from, long to, VectorSink sink)
       throws IOException {
     long firstNumber = file.piece().orElseThrow().firstNumber();
     long[] good = {0};
@@ -67,7 +66,7 @@ final class PartitionReader {
         file,
         (vector, number, ids, record) -> {
           if (good[0] >= from && good[0] < to) {
-            partition.add(vector, firstNumber + number, ids, record);
+            sink.add(vector, firstNumber + number, ids, record);
           }
           good[0]++;
         });
@@ -84,7 +83,8 @@ final class PartitionReader {
         : read(file, 0, Long.MAX_VALUE, sink);
   }
 
-  private BadRecords read(PointFile file, long from, long to, VectorSink sink) throws IOException {
+  private BadRecords read(PointFile file, long from, long to, VectorSink taker) throws IOException {
+    VectorSink sink = points.use().nonZero() ? taker.withoutZeros() : taker;
     // Many runs may lie in one file, and its checksum falls to the first.
     Split split = file.splitIn(points.files()).withChecksum(file.checksum().filter(_ -> from == 0));
     RecordFiles files = new RecordFiles(store);

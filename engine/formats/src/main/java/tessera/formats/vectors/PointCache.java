@@ -13,7 +13,7 @@ final class PointCache {
   private static final double HEAP_SHARE = 0.75;
 
   /** What a job may be expected to keep for each point, as k-means does for its bounds. */
-  private static final int STATE_BYTES_A_POINT = 48;
+  static final int STATE_BYTES_A_POINT = 48;
 
   record Room(LocalFile file, boolean fitsOnHeap) {}
 

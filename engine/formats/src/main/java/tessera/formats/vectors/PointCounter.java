@@ -65,7 +65,7 @@ record PointCounter(FileStore store, Points points) implements OwnedSplits.Table
     // Vectors that are known by their numbers keep them, as ids, when some before them are skipped.
     Optional<ValueType> idType =
         input.idType().or(() -> Optional.of(ValueType.INT64).filter(_ -> bad > 0));
-    PointFiles counted = new PointFiles(input.dimensions(), idType, pieces);
+    PointFiles counted = new PointFiles(input.dimensions(), idType, pieces, input.width());
     if (counted.count() == 0) {
       throw new BadInputException(points.location() + ": holds no vectors");
     }

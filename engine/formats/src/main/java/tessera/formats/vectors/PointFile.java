@@ -6,6 +6,7 @@ import tessera.api.FileInput;
 import tessera.core.input.Dialect;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
+import tessera.formats.records.Width;
 import tessera.protocol.Since;
 
 /**
@@ -82,6 +83,15 @@ public record PointFile(
 
     boolean isPacked() {
       return elementBytes > 0;
+    }
+
+    Width width() {
+      return switch (this) {
+        case NPY_FLOAT16 -> Width.FLOAT16;
+        case INT8 -> Width.INT8;
+        case UINT8, BVECS -> Width.UINT8;
+        default -> Width.FLOAT32;
+      };
     }
 
     int recordBytes(int dimensions) {

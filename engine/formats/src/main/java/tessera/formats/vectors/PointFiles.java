@@ -19,6 +19,8 @@ import tessera.core.spi.FileStore;
 import tessera.formats.generate.Recipes;
 import tessera.formats.records.RecordFiles;
 import tessera.formats.records.ValueType;
+import tessera.formats.records.Width;
+import tessera.protocol.Since;
 
 /**
  * The files of one input, in name order, none of them empty. Only their headers and footers are
@@ -29,8 +31,10 @@ import tessera.formats.records.ValueType;
  * finds is the true one.
  *
  * @param idType empty if vectors are known only by their numbers
+ * @param width what the files' types of elements fit
  */
-public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointFile> files) {
+public record PointFiles(
+    int dimensions, Optional<ValueType> idType, List<PointFile> files, @Since(11) Width width) {
   static final int MAX_DIMENSIONS = 1 << 20;
 
   /** A host that stores this much of what the best one does is as good a place for a run. */
@@ -82,7 +86,22 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
           "%s: expected from 1 to %d dimensions, found %d"
               .formatted(file.location(), MAX_DIMENSIONS, dimensions));
     }
-    return new PointFiles((int) dimensions, idType, List.of(file));
+    return new PointFiles((int) dimensions, idType, List.of(file), file.encoding().width());
+  }
+
+  /** The same vectors, in other files or pieces. */
+  public PointFiles in(List<PointFile> others) {
+    return new PointFiles(dimensions, idType, others, width);
+  }
+
+  PointFiles withWidth(Width elements) {
+    return new PointFiles(dimensions, idType, files, elements);
+  }
+
+  /** The form in which a table holds vectors. A sample has no ids. */
+  PointFiles heldBy(Points points) {
+    return new PointFiles(
+        dimensions, idType.filter(_ -> points.use().streamed().isEmpty()), files, width);
   }
 
   String describeFirst() {
@@ -97,7 +116,7 @@ public record PointFiles(int dimensions, Optional<ValueType> idType, List<PointF
 
   /** The memory that a vector and its id take, roughly. */
   long bytesEach() {
-    return (long) dimensions * Float.BYTES
+    return (long) dimensions * width.bytes
         + idType.map(type -> type == ValueType.TEXT ? TEXT_ID_BYTES : Long.BYTES).orElse(0);
   }
 

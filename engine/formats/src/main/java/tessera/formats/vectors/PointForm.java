@@ -6,9 +6,9 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import tessera.api.BadInputException;
 import tessera.api.Points;
 import tessera.core.input.LocalFiles;
-import tessera.core.input.Split;
 import tessera.core.kernel.KernelInput;
 import tessera.core.saved.PartTable;
 import tessera.core.saved.Parts;
@@ -21,13 +21,16 @@ import tessera.core.step.Steps;
 import tessera.core.table.OwnedTables;
 import tessera.core.upgrade.EarlierLoad;
 import tessera.formats.records.ValueType;
+import tessera.formats.records.Width;
 import tessera.formats.upgrade.EarlierPoints;
 import tessera.protocol.Placement;
+import tessera.protocol.Since;
 import tessera.protocol.Wire;
 
 /** Vectors are saved as {@link PointPartition#writeTo} writes them, each run as a part. */
 public final class PointForm implements SavedForm {
-  record Description(long count, int dimensions, Optional<ValueType> idType) {}
+  record Description(
+      long count, int dimensions, Optional<ValueType> idType, @Since(11) Width width) {}
 
   /** A part's summary: the numbers of its vectors. */
   record Run(long first, int size) {}
@@ -40,6 +43,11 @@ public final class PointForm implements SavedForm {
 
   @Override
   public Parser parser(FileStore store, LocalFiles localFiles) {
+    if (points.use().streamed().isPresent()) {
+      throw new BadInputException(
+          "\"%s\": a job that serves requests saves its input, so it cannot stream points"
+              .formatted(points.name()));
+    }
     PointTable table = new PointTable(points, store, localFiles);
     return new Parser() {
       @Override
@@ -58,7 +66,8 @@ public final class PointForm implements SavedForm {
                     : Optional.empty());
         PointFiles files =
             Wire.decode(PointFiles.class, OwnedSplits.Layout.decode(loaded.layout()).description());
-        var description = new Description(files.count(), files.dimensions(), files.idType());
+        var description =
+            new Description(files.count(), files.dimensions(), files.idType(), files.width());
         return new Parsed(loaded.counts(), Wire.encode(Description.class, description));
       }
 
@@ -82,14 +91,12 @@ public final class PointForm implements SavedForm {
       @Override
       protected Reader<PointPartition> reader(Placement placement, int worker) {
         Description all = Wire.decode(Description.class, parts.saved().description());
-        PointFiles shape = new PointFiles(all.dimensions, all.idType, List.of());
+        PointFiles shape = new PointFiles(all.dimensions, all.idType, List.of(), all.width);
         PointCache.Room room = cache.reserve(placement, worker, all.count, shape, bytes());
         return (partition, thread) -> {
           SavedInput.Part part = parts.saved().parts().get(partition);
           Run run = Wire.decode(Run.class, part.summary());
-          long bytes = run.size * shape.bytesEach();
-          Split range = new Split(name(), run.first, run.first + run.size, bytes, "", List.of());
-          PointPartition read = new PointPartition(shape, range, room.file(), room.fitsOnHeap());
+          PointPartition read = new PointPartition(shape, run.first, run.first + run.size, room);
           read.readFrom(new DataInputStream(parts.read(partition, 0, part.bytes())), thread);
           return read;
         };

@@ -5,57 +5,46 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Output;
 import tessera.api.Row;
 import tessera.core.input.LocalFile;
 import tessera.formats.records.RecordBatch;
 import tessera.formats.records.ValueType;
-import tessera.internal.ByteSink;
-import tessera.protocol.rows.TypedLines;
 
-/** The user's ids for one partition's points, in the type that they came in. Filled in order. */
+/** The {@link IdBlock}s of one partition's points, in a local file. Filled in order. */
 final class PointIds {
   private static final int IDS_A_BLOCK = 4096;
 
-  private final Row.Type type;
   private final LocalFile file;
-
-  /** The ids, or if those are text, where each ends in the matching block of text. */
   private final List<LocalFile.Block<long[]>> numbers = new ArrayList<>();
-
   private final List<LocalFile.Block<byte[]>> texts = new ArrayList<>();
-  private final long[] openNumbers = new long[IDS_A_BLOCK];
-  private final ByteSink openText = new ByteSink(0);
-  private int openIds;
+  private final IdBlock.Builder open;
 
   PointIds(ValueType type, LocalFile file) {
-    this.type = type.rowType();
     this.file = file;
+    open = new IdBlock.Builder(type, IDS_A_BLOCK);
   }
 
-  /** Takes the next id from the batch's first column. */
-  void add(RecordBatch batch, int record) {
-    RecordBatch.Column ids = batch.column(0);
-    if (type == Row.Type.TEXT) {
-      openText.write(batch.bytes(), ids.starts[record], ids.ends[record] - ids.starts[record]);
-      add(openText.length());
-    } else {
-      add(ids.type == ValueType.REAL ? ids.wholeNumber(record) : ids.integers[record]);
+  /** See {@link IdBlock.Builder#add}. */
+  void add(long number, @Nullable RecordBatch batch, int record) {
+    open.add(number, batch, record);
+    if (open.count == IDS_A_BLOCK) {
+      closeBlock();
     }
   }
 
   /** Writes each id: a number's 64 bits, or a text after its length. */
   void writeTo(DataOutput out) throws IOException {
     for (int block = 0; block < numbers.size(); block++) {
-      long[] ids = numbers.get(block).read(new long[0]);
-      byte[] text = texts.get(block).read(new byte[0]);
+      IdBlock ids = read(block);
       for (int at = 0; at < numbers.get(block).length(); at++) {
-        if (type == Row.Type.TEXT) {
-          int start = at == 0 ? 0 : (int) ids[at - 1];
-          out.writeInt((int) ids[at] - start);
-          out.write(text, start, (int) ids[at] - start);
+        if (open.type == Row.Type.TEXT) {
+          int length = (int) ids.numbers()[at] - ids.startOf(at);
+          out.writeInt(length);
+          out.write(ids.text(), ids.startOf(at), length);
         } else {
-          out.writeLong(ids[at]);
+          out.writeLong(ids.numbers()[at]);
         }
       }
     }
@@ -63,48 +52,37 @@ final class PointIds {
 
   /** Takes the next id from what {@link #writeTo} wrote. */
   void readNext(DataInput in) throws IOException {
-    if (type == Row.Type.TEXT) {
+    if (open.type == Row.Type.TEXT) {
       int length = in.readInt();
-      int start = openText.reserve(length);
-      in.readFully(openText.array(), start, length);
+      int start = open.text.reserve(length);
+      in.readFully(open.text.array(), start, length);
     }
-    add(type == Row.Type.TEXT ? openText.length() : in.readLong());
-  }
-
-  /** Takes an id that is a number. For text, it is where the id ends. */
-  void add(long number) {
-    openNumbers[openIds++] = number;
-    if (openIds == IDS_A_BLOCK) {
-      closeBlock();
-    }
+    add(open.type == Row.Type.TEXT ? open.text.length() : in.readLong(), null, 0);
   }
 
   /** Also called after the last id. */
   void closeBlock() {
-    numbers.add(file.append(openNumbers, 0, openIds));
-    texts.add(file.append(openText.array(), 0, openText.length()));
-    openText.truncate(0);
-    openIds = 0;
+    numbers.add(file.append(open.numbers, 0, open.count));
+    texts.add(file.append(open.text.array(), 0, open.text.length()));
+    open.clear();
+  }
+
+  private IdBlock read(int block) {
+    return new IdBlock(
+        open.type, numbers.get(block).read(new long[0]), texts.get(block).read(new byte[0]));
   }
 
   /** One kernel's reader. It keeps the block that it read last. */
   final class Cursor {
-    private int block = -1;
-    private long[] ids = {};
-    private byte[] text = {};
+    private int block;
+    private @Nullable IdBlock ids;
 
     Output.Lines write(Output.Lines lines, int place) {
-      if (block != place / IDS_A_BLOCK) {
-        ids = numbers.get(place / IDS_A_BLOCK).read(new long[0]);
-        text = texts.get(place / IDS_A_BLOCK).read(new byte[0]);
+      if (ids == null || block != place / IDS_A_BLOCK) {
         block = place / IDS_A_BLOCK;
+        ids = read(block);
       }
-      int at = place % IDS_A_BLOCK;
-      if (type != Row.Type.TEXT) {
-        return TypedLines.addTo(lines, type, ids[at]);
-      }
-      int start = at == 0 ? 0 : (int) ids[at - 1];
-      return lines.add(text, start, (int) ids[at] - start);
+      return ids.write(lines, place % IDS_A_BLOCK);
     }
   }
 }

@@ -27,6 +27,7 @@ import tessera.formats.records.RecordFiles;
 import tessera.formats.records.RecordSink;
 import tessera.formats.records.Schema;
 import tessera.formats.records.ValueType;
+import tessera.formats.records.Width;
 import tessera.formats.vectors.PointFile.Encoding;
 
 /** Finds out what an input's files hold, from their headers, footers and first records. */
@@ -67,6 +68,7 @@ final class PointSurvey {
     List<PointFile> all = new ArrayList<>();
     PointFiles first = null;
     Optional<ValueType> idType = Optional.empty();
+    Width width = null;
     for (PointFile file : PointFiles.filesOf(blocks)) {
       Optional<PointFiles> found = describe(file, first == null ? 0 : first.dimensions());
       if (found.isEmpty()) {
@@ -82,16 +84,17 @@ final class PointSurvey {
         throw new BadInputException(first.describeFirst() + ", but " + one.describeFirst());
       }
       idType = widened;
+      width = width == null ? one.width() : width.with(one.width());
       one.files().forEach(each -> all.add(each.listedAs(file)));
     }
-    if (first == null) {
+    if (first == null || width == null) {
       throw new BadInputException(points.location() + ": holds no vectors");
     } else if (points.textIds() && idType.isEmpty()) {
       throw new BadInputException(
           "--ids text does not apply to %s, whose vectors have no ids; leave it out"
               .formatted(points.location()));
     }
-    return new PointFiles(first.dimensions(), idType, all);
+    return new PointFiles(first.dimensions(), idType, all, width);
   }
 
   boolean hasVectors(PointFile file, int dimensions) throws IOException {
@@ -170,7 +173,12 @@ final class PointSurvey {
     } else {
       length = dimensions > 0 ? dimensions : commonestLength(listed, found.get().layout());
     }
-    return Optional.of(PointFiles.of(vectors, length, idType));
+    Width width =
+        footer.stream()
+            .flatMap(typed -> columns.elements().stream().map(typed.widths()::get))
+            .reduce(Width::with)
+            .orElse(Width.FLOAT32);
+    return Optional.of(PointFiles.of(vectors, length, idType).withWidth(width));
   }
 
   /** A file's columns in the order of the input's dimensions, or none if they have that order. */

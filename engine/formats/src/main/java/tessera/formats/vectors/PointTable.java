@@ -7,12 +7,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Points;
+import tessera.api.StratifiedSample;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
 import tessera.core.input.Split;
+import tessera.core.input.SplitRead;
 import tessera.core.kernel.InputEstimate;
 import tessera.core.kernel.KernelInput;
 import tessera.core.spi.FileStore;
@@ -22,14 +25,19 @@ import tessera.core.step.Step;
 import tessera.core.step.Steps;
 import tessera.core.step.TaskThread;
 import tessera.core.table.OwnedTables;
+import tessera.formats.records.RecordBatch;
 import tessera.formats.records.RecordFiles;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
 /**
  * A table of input vectors, in the driver or on a worker. The vectors are cut into as many equal
- * runs as there are partitions. Each run is one split, and goes to a partition whose owner stores
- * most of it.
+ * runs as there are partitions. Each run goes to a partition whose owner stores most of it. It is
+ * one split, or in a streamed table, one for each of its parts.
+ *
+ * <p>Loading a streamed part keeps only its share of the sample. If that is empty, the reading is
+ * left to kernels, except that a first load takes the checksum of local files, since an edit may
+ * keep their versions.
  */
 public final class PointTable implements KernelInput {
   private static final int MAX_POINTS_IN_PARTITION = Integer.MAX_VALUE - 8;
@@ -66,7 +74,12 @@ public final class PointTable implements KernelInput {
   /** From the files' headers and footers. */
   public static InputEstimate estimate(Points points, FileStore store) throws IOException {
     PointFiles all = survey(points, store);
-    return new InputEstimate(all.counts(), all.count() * all.bytesEach(), 0, 0);
+    long held = points.held(all.count()).size();
+    return new InputEstimate(
+        all.counts(),
+        held * all.heldBy(points).bytesEach(),
+        0,
+        held * PointCache.STATE_BYTES_A_POINT);
   }
 
   static PointFiles survey(Points points, FileStore store) throws IOException {
@@ -86,7 +99,7 @@ public final class PointTable implements KernelInput {
               : file.count();
       files.add(new PointFile(file.entry(), file.encoding(), count, 0, List.of()));
     }
-    return new PointFiles(found.dimensions(), found.idType(), files);
+    return found.in(files);
   }
 
   /** A partition that this worker owns, for a kernel that runs on the thread. */
@@ -100,7 +113,16 @@ public final class PointTable implements KernelInput {
 
   @Override
   public Views attach(OwnedTables tables, Placement placement, int worker) {
-    return run -> view(run.partition(), run.thread());
+    if (points.use().streamed().isEmpty()) {
+      return run -> view(run.partition(), run.thread());
+    }
+    PointFiles input = Wire.decode(PointFiles.class, runs.description());
+    return run ->
+        new StreamedView(
+            input,
+            runs.of(run.partition()),
+            () -> new PartitionReader(store, points, input, run.thread()),
+            run);
   }
 
   @Override
@@ -124,7 +146,7 @@ public final class PointTable implements KernelInput {
         input.requireSameFiles(store, points);
       }
       reserve(steps, input, /* mayRefuse= */ false);
-      List<Split> all = input.runs(points.location(), count, List.of());
+      List<Split> all = partsOf(input.runs(points.location(), count, List.of()));
       OwnedSplits.reload(steps.tagged(FILL), _ -> List.of(all), layout, points.location());
       return recorded.get();
     }
@@ -144,10 +166,14 @@ public final class PointTable implements KernelInput {
           "%s: %d vectors are too many for %d partitions; raise --partitions"
               .formatted(points.location(), input.count(), count));
     }
-    List<Split> all = input.runs(points.location(), count, blocks);
+    List<Split> whole = input.runs(points.location(), count, blocks);
+    int[] owners =
+        Scan.list(_ -> List.of(whole), steps.placement()).matchToPartitions(steps.placement());
+    List<Split> all = partsOf(whole);
+    int[] partitions = new int[all.size()];
+    Arrays.setAll(partitions, part -> owners[part / (all.size() / count)]);
     Scan scan =
         Scan.list(Scan.Source.watching(blocks, store, _ -> List.of(all)), steps.placement());
-    int[] partitions = scan.matchToPartitions(steps.placement());
     byte[] description = Wire.encode(PointFiles.class, input);
     OwnedSplits.Settled read = OwnedSplits.load(steps.tagged(FILL), scan, partitions, description);
     // The checksums do not cover the headers.
@@ -165,6 +191,21 @@ public final class PointTable implements KernelInput {
       counts.put("bad_records", counted.badRecords());
     }
     return new Loaded(counts, read.layout().encode());
+  }
+
+  /** Cuts each run into the same number of even parts. */
+  private List<Split> partsOf(List<Split> whole) {
+    int parts = points.parts(whole.getLast().end(), whole.size());
+    List<Split> all = new ArrayList<>();
+    for (Split run : whole) {
+      long size = run.end() - run.start();
+      for (int part = 0; part < parts; part++) {
+        long start = run.start() + size * part / parts;
+        long end = run.start() + size * (part + 1) / parts;
+        all.add(new Split(run.location(), start, end, run.bytes() / parts, "", run.hosts()));
+      }
+    }
+    return all;
   }
 
   /** Tells the workers what to leave free. A recovery is not refused, since that is an estimate. */
@@ -194,12 +235,41 @@ public final class PointTable implements KernelInput {
     public OwnedSplits.Reader<PointPartition> reader(
         byte[] description, Placement placement, int worker) {
       PointFiles input = Wire.decode(PointFiles.class, description);
-      PointCache.Room room = cache.reserve(placement, worker, input.count(), input, bytes());
+      StratifiedSample held = points.held(input.count());
+      PointFiles shape = input.heldBy(points);
+      PointCache.Room room = cache.reserve(placement, worker, held.size(), shape, bytes());
+      boolean isLocal =
+          input.files().stream().anyMatch(file -> PointFile.wholeOf(file.entry()).isLocal());
       return (task, thread) -> {
+        Split split = task.split();
         PointPartition run =
-            new PointPartition(input, task.split(), room.file(), room.fitsOnHeap());
-        return new OwnedSplits.Read<>(
-            run, new PartitionReader(store, points, input, thread).fill(run));
+            new PointPartition(
+                shape, held.countBelow(split.start()), held.countBelow(split.end()), room);
+        if (held.size() == 0 && !(isLocal && task.isFirstRead())) {
+          return OwnedSplits.Read.deferred(run, task);
+        }
+        VectorSink sink = held.size() == held.count() ? run : sampling(held, split.start(), run);
+        SplitRead.Outcome read =
+            new PartitionReader(store, points, input, thread).readRun(split, sink);
+        run.finish();
+        return new OwnedSplits.Read<>(run, read);
+      };
+    }
+
+    /** Takes the input's vectors from a number on. */
+    private static VectorSink sampling(StratifiedSample held, long start, PointPartition run) {
+      return new VectorSink() {
+        private long number = start;
+        private long index = run.first;
+        private long wanted = held.member(index);
+
+        @Override
+        public void add(float[] vector, long inFile, @Nullable RecordBatch ids, int record) {
+          if (number++ == wanted) {
+            run.add(vector, inFile, ids, record);
+            wanted = held.member(++index);
+          }
+        }
       };
     }
 

@@ -78,6 +78,11 @@ final class RecordVectors implements RecordSink {
   }
 
   @Override
+  public boolean takesFloats() {
+    return columns.shape() == VectorColumns.Shape.LIST;
+  }
+
+  @Override
   public RowRange rows() {
     return rows;
   }
@@ -107,7 +112,7 @@ final class RecordVectors implements RecordSink {
           case WIDE -> readWide(batch, record);
           case SPARSE -> readSparse(batch, record);
         }
-        VectorSink.requireFinite(vector);
+        VectorSink.requireValid(vector, sink.needsDirection());
       } catch (BadRecordException e) {
         batch.reject(record, column, String.valueOf(e.getMessage()).replaceFirst(", found .*", ""));
         continue;
@@ -143,6 +148,10 @@ final class RecordVectors implements RecordSink {
 
   private void readList(RecordBatch.Column lists, int record) {
     requireLength(lists.ends[record] - lists.starts[record]);
+    if (lists.floats != null) {
+      System.arraycopy(lists.floats, lists.starts[record], vector, 0, vector.length);
+      return;
+    }
     for (int i = 0; i < vector.length; i++) {
       vector[i] = (float) lists.elements().number(lists.starts[record] + i);
     }

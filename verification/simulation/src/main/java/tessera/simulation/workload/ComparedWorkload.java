@@ -42,6 +42,12 @@ public final class ComparedWorkload extends Batch {
         cluster, name, Integer.MAX_VALUE - index, BuildingJobs.ALL.get(index));
   }
 
+  public static ComparedWorkload streamingVectors(Cluster cluster, String name) {
+    int index = cluster.world().random().below(VectorJobs.ALL.size());
+    return new ComparedWorkload(
+        cluster, name, Integer.MIN_VALUE / 2 + index, VectorJobs.ALL.get(index));
+  }
+
   public static ComparedWorkload repeating(Cluster cluster, String name) {
     int index = cluster.world().random().below(RepeatingJob.ALL.size());
     return new ComparedWorkload(
