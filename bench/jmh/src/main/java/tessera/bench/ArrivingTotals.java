@@ -17,6 +17,7 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tessera.api.Merge;
 import tessera.core.input.LocalFile;
+import tessera.core.table.dense.DenseValues;
 import tessera.core.table.primitive.Merger;
 import tessera.graph.exchange.BitPacking;
 import tessera.graph.exchange.DeferredTotals;
@@ -81,7 +82,7 @@ public class ArrivingTotals {
           .add(routes.get(route), BitPacking::decoder, message, 0, length);
     }
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      deferred.get(partition).mergeInto(tables[partition], BlockSizes.DEFAULT.blockVertices(), sum);
+      deferred.get(partition).mergeInto(DenseValues.wide(tables[partition]), VERTICES, BlockSizes.DEFAULT.blockVertices(), sum);
     }
   }
 

@@ -1,5 +1,6 @@
 package tessera.graph.exchange;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -15,7 +16,8 @@ import tessera.graph.layout.LocalGraph;
  * <pre>
  * idle --kernels send: the values travel whole, and replace the table's--> in a series
  * in a series --they send in the same scope: changes travel, and are added--> in a series
- * in a series --a round in which they do not, or in another scope--> as from idle
+ * in a series --they add the sinks: those get whole values, the sources changes--> in a series
+ * in a series --a round in which they do not send, or leave the sinks out--> as from idle
  * </pre>
  *
  * <p>Sums are exact, so the table holds the same bits either way. What the sources last sent is
@@ -51,7 +53,27 @@ public final class Changes {
     }
     scope = wanted;
     senders++;
-    return scope == lastScope ? Content.CHANGES : Content.WHOLE;
+    return scope == lastScope || addsSinks() ? Content.CHANGES : Content.WHOLE;
+  }
+
+  /** Whether this round continues a series that has left the sinks out so far. */
+  public synchronized boolean addsSinks() {
+    return inbound.addsChanges()
+        && lastScope == Graph.Scope.SOURCES
+        && scope == Graph.Scope.ALL_VERTICES;
+  }
+
+  /** The values that a partition's kernel has computed in this round. */
+  public synchronized Scatter.Evaluation wholeValuesOf(EdgePartition partition) {
+    KeptValues kept = Objects.requireNonNull(lastSent.get(partition.partition()));
+    List<EdgePartition.Block> blocks = partition.blocks();
+    return (block, _, _, values) -> {
+      int sources = block < blocks.size() ? blocks.get(block).sources().sources() : 0;
+      if (sources > 0) {
+        kept.get(block, values, sources);
+      }
+      return sources;
+    };
   }
 
   /** Remembers the values of a partition's sources, and in a series turns them into changes. */
@@ -62,7 +84,7 @@ public final class Changes {
     KeptValues last = lastSent.get(partition.partition());
     KeptValues next = onHeap && last != null ? last : memory.forNextRound(partition, onHeap);
     lastSent.put(partition.partition(), next);
-    boolean inSeries = scope == lastScope;
+    boolean inSeries = scope == lastScope || addsSinks();
     return (block, from, to, values) -> {
       int sources = whole.evaluate(block, from, to, values);
       if (sources > 0 && inSeries) {

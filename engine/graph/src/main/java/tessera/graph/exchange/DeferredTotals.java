@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
 import tessera.core.input.LocalFile;
+import tessera.core.table.dense.DenseValues;
 import tessera.graph.layout.EdgeMerger;
 import tessera.graph.layout.KeyBlock;
 
@@ -42,7 +43,7 @@ public final class DeferredTotals {
     }
 
     /** Merges the next values for vertices below this one, in whole groups of eight. */
-    void mergeBelow(int endVertex, long[] scratch, long[] totals, EdgeMerger merger) {
+    void mergeBelow(int endVertex, long[] scratch, DenseValues totals, EdgeMerger merger) {
       int first = nextKey;
       int end = first;
       while (end < route.length() && vertices[end] < endVertex) {
@@ -90,16 +91,17 @@ public final class DeferredTotals {
     return held;
   }
 
-  /** Merges and forgets all that was kept, so many vertices at a time. */
-  public synchronized void mergeInto(long[] totals, int blockVertices, EdgeMerger merger) {
+  /** Merges and forgets all that was kept, into about so many values at a time. */
+  public synchronized void mergeInto(DenseValues totals, int vertices, int blockValues, EdgeMerger merger) {
     if (messages.isEmpty()) {
       return;
     }
     messages.forEach(Message::readVertices);
-    for (int from = 0; from < totals.length; from += blockVertices) {
-      int to = Math.min(totals.length, from + blockVertices);
+    long blockVertices = Math.ceilDiv((long) blockValues * vertices, totals.array().length);
+    for (int from = 0, to; from < vertices; from = to) {
+      to = (int) Math.min(vertices, from + blockVertices);
       // Stored only so that the compiler keeps the reads.
-      scratch[0] = prefetch(totals, from, to);
+      scratch[0] = prefetch(totals.array(), totals.positionsBelow(from), totals.positionsBelow(to));
       mergeBelow(to, totals, merger);
     }
     messages.clear();
@@ -116,7 +118,7 @@ public final class DeferredTotals {
     return bytes;
   }
 
-  private void mergeBelow(int endVertex, long[] totals, EdgeMerger merger) {
+  private void mergeBelow(int endVertex, DenseValues totals, EdgeMerger merger) {
     for (Message message : messages) {
       if (message.nextVertex < endVertex) {
         message.mergeBelow(endVertex, scratch, totals, merger);

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
+import tessera.core.table.dense.DenseValues;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.layout.EdgeMerger;
 import tessera.graph.layout.EdgePartition;
@@ -45,6 +46,9 @@ public final class Inbound {
     @Nullable Content content;
     int count;
     int lastCount;
+
+    /** Routes to sinks that join the series in this round. */
+    int joining;
   }
 
   private final LocalGraph graph;
@@ -81,7 +85,7 @@ public final class Inbound {
   public void receive(ByteBuffer message) {
     EdgePartition partition = graph.partition(message.getInt());
     long route = message.getLong();
-    count(partition.partition(), CONTENTS.get(message.get()));
+    count(partition.partition(), CONTENTS.get(message.get()), Reach.BY_NUMBER.get(message.get()));
     Coding coding = Coding.ALL.get(message.get());
     List<RoutingTable.Entry> entries = partition.routing().entriesOf(route);
     int count = Objects.checkIndex(message.getChar(), KeyBlock.MAX_KEYS + 1);
@@ -115,8 +119,8 @@ public final class Inbound {
     if (totals != null && !totals.isEmpty()) {
       DensePartition dense = table.dense(partition);
       synchronized (dense) {
-        int vertices = Math.ceilDiv(sizes.blockVertices(), MERGES_PER_BLOCK);
-        totals.mergeInto(dense.pendingForAll(), vertices, merger);
+        int values = Math.ceilDiv(sizes.blockVertices(), MERGES_PER_BLOCK);
+        totals.mergeInto(dense.pendingValues(), (int) dense.size(), values, merger);
       }
     }
   }
@@ -137,18 +141,28 @@ public final class Inbound {
   }
 
   /** Notes one arrival at a partition. Changes begin from the last round's totals. */
-  void count(int partition, Content content) {
+  void count(int partition, Content content, Reach reach) {
     Arrivals seen = arrivals.computeIfAbsent(partition, _ -> new Arrivals());
     synchronized (seen) {
       if (seen.content != null && seen.content != content) {
         throw misuse();
       }
-      if (seen.count == 0 && content == Content.CHANGES && addsChanges) {
+      expectWrites(partition, reach);
+      if (seen.content == null && content == Content.CHANGES && addsChanges) {
         table.dense(partition).addFrozen();
       }
       seen.content = content;
-      seen.count++;
+      seen.count += reach == Reach.SINKS ? 0 : 1;
+      seen.joining += reach == Reach.SINKS ? 1 : 0;
     }
+  }
+
+  /** Must precede the merging of values that have this reach. */
+  void expectWrites(int partition, Reach reach) {
+    table
+        .dense(partition)
+        .expectWrites(
+            reach == Reach.SOURCES ? graph.partition(partition).vertices().sources() : null);
   }
 
   /** For a round whose result would depend on whether changes or whole values travel. */
@@ -171,8 +185,9 @@ public final class Inbound {
         throw misuse();
       }
       seen.content = null;
-      seen.lastCount = seen.count;
+      seen.lastCount = seen.count + seen.joining;
       seen.count = 0;
+      seen.joining = 0;
     }
   }
 
@@ -188,7 +203,7 @@ public final class Inbound {
   void mergeAt(int partition, int[] vertices, long[] values, int from, int count) {
     DensePartition dense = table.dense(partition);
     synchronized (dense) {
-      merger.mergeAll(values, from, count, vertices, 0, dense.pendingForAll());
+      merger.mergeAll(values, from, count, vertices, 0, dense.pendingValues());
     }
   }
 
@@ -207,9 +222,10 @@ public final class Inbound {
     for (RoutingTable.Entry entry : entries) {
       int[] vertices = buffers.ints(entry.vertices());
       synchronized (dense) {
-        long[] pending = dense.pendingForAll();
+        DenseValues pending = dense.pendingValues();
         for (int i = 0; i < entry.vertices().length(); i++) {
-          pending[vertices[i]] = merger.merger().apply(pending[vertices[i]], values[from]);
+          int at = pending.positionOf(vertices[i]);
+          pending.array()[at] = merger.merger().apply(pending.array()[at], values[from]);
         }
       }
     }

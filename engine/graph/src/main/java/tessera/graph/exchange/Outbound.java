@@ -8,11 +8,11 @@ import tessera.protocol.Placement;
 
 /**
  * Sends one scatter's values along routes. After the prefix, a message has its partition, the
- * {@link Route#id} of its route, its {@link Content}, its {@link Coding} and the number of values;
+ * {@link Route#id} of its route, its {@link Content}, its {@link Reach}, its {@link Coding} and the number of values;
  * and then those.
  */
 public final class Outbound {
-  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 2 + Character.BYTES;
+  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 3 + Character.BYTES;
 
   /** With more workers, bytes may travel twice and are worth the slower code. */
   private static final int MOST_WORKERS_WITH_CHEAP_BYTES = 128;
@@ -24,10 +24,12 @@ public final class Outbound {
 
   final Placement placement;
   final int worker;
+  final Reach reach;
   private final byte[] prefix;
   private volatile Content content = Content.UPDATES;
 
-  public Outbound(Placement placement, int worker, byte[] prefix, Inbound local) {
+  public Outbound(Placement placement, int worker, byte[] prefix, Reach reach, Inbound local) {
+    this.reach = reach;
     this.placement = placement;
     this.worker = worker;
     this.prefix = prefix;
@@ -37,7 +39,12 @@ public final class Outbound {
   /** Notes what a partition's kernel sends in this round. */
   void begin(int partition, Content sent) {
     content = sent;
-    local.count(partition, sent);
+    if (reach != Reach.SINKS) {
+      local.count(partition, sent, reach);
+    } else {
+      // Its kernel has been counted once already.
+      local.expectWrites(partition, reach);
+    }
   }
 
   /**
@@ -49,7 +56,7 @@ public final class Outbound {
     long id = Route.id(group, route.number(), route.toSinks());
     int count = route.values();
     if (owner == worker) {
-      local.count(route.partition(), content);
+      local.count(route.partition(), content, reach);
       local.merge(route.partition(), id, values, from, count);
       return;
     }
@@ -66,9 +73,10 @@ public final class Outbound {
         .put(prefix)
         .putInt(route.partition())
         .putLong(id)
-        .put((byte) Inbound.CONTENTS.indexOf(content));
+        .put((byte) Inbound.CONTENTS.indexOf(content))
+        .put((byte) Reach.BY_NUMBER.indexOf(reach));
     Coding coding = code.isPresent() ? Coding.GOLOMB : Coding.PACKED;
-    if (code.isEmpty() && count > 1 && content == Content.CHANGES && local.addsChanges()) {
+    if (code.isEmpty() && count > 1 && content == Content.CHANGES && reach != Reach.SINKS && local.addsChanges()) {
       coding = Coding.PACKED_SIGNED;
       Coding.makeUnsigned(values, from, count);
     }

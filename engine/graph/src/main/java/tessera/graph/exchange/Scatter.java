@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.kernel.PreparedExchange;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
-import tessera.graph.Graph;
 import tessera.graph.exchange.RoundMemory.KeptValues;
 import tessera.graph.ids.Bits;
 import tessera.graph.layout.BlockSizes;
@@ -66,7 +65,7 @@ public final class Scatter {
 
   private final long identity;
   private final ExternalEdges edges;
-  private final boolean reachesSinks;
+  private final Reach reach;
   private final int blockVertices;
   private final EdgeMerger merger;
   private final Outbound outbound;
@@ -82,7 +81,6 @@ public final class Scatter {
 
   public Scatter(
       PartitionGroup group,
-      Graph.Scope scope,
       BlockSizes sizes,
       EdgeMerger merger,
       Outbound outbound,
@@ -92,7 +90,7 @@ public final class Scatter {
     this.memory = memory;
     identity = group.identity();
     edges = group.external();
-    reachesSinks = scope == Graph.Scope.ALL_VERTICES;
+    reach = outbound.reach;
     blockVertices = sizes.blockVertices();
     passes = planPasses();
     int mostKeys = edges.targetBlocks().stream().mapToInt(TargetBlock::keyCount).max().orElse(0);
@@ -267,7 +265,7 @@ public final class Scatter {
 
   private void sendSingle(List<Route> routes, long[] values, int index, TaskThread thread) {
     for (Route route : routes) {
-      if (reachesSinks || !route.toSinks()) {
+      if (reach.includes(route.toSinks())) {
         outbound.send(identity, route, values, index, thread);
       }
     }
@@ -278,7 +276,7 @@ public final class Scatter {
     long[] values = valuesOf(computed, thread);
     Workspace own = byThread[thread.index()];
     for (EdgePartition.InternalRows each : computed.block().internal()) {
-      if (reachesSinks || !each.toSinks()) {
+      if (reach.includes(each.toSinks())) {
         int rows = each.targets().length();
         long[] totals = clearTotals(own, rows);
         each.rows().mergeInto(totals, 0, values, merger, own.buffers);
@@ -314,7 +312,7 @@ public final class Scatter {
             .boxed()
             .sorted(Comparator.comparingLong(block -> block * Bits.GOLDEN + identity))
             .map(edges.targetBlocks()::get)
-            .filter(block -> reachesSinks || !block.toSinks())
+            .filter(block -> reach.includes(block.toSinks()))
             .toList();
     long entries = blocks.stream().mapToLong(TargetBlock::binEntries).sum();
     long share = entries / Math.max(1, Math.ceilDiv(entries, memory.passEntries()));

@@ -1,5 +1,7 @@
 package tessera.graph.layout;
 
+import tessera.core.table.dense.DenseValues;
+import tessera.core.table.dense.KeySubset;
 import tessera.core.table.primitive.Merger;
 
 /**
@@ -30,6 +32,25 @@ public record EdgeMerger(Merger merger, boolean weighted) {
     } else {
       for (int i = 0; i < count; i++) {
         int at = indexes[first + i];
+        totals[at] = merger.apply(totals[at], values[from + i]);
+      }
+    }
+  }
+
+  /** The same for a table in either form. */
+  public void mergeAll(
+      long[] values, int from, int count, int[] indexes, int first, DenseValues table) {
+    long[] totals = table.array();
+    KeySubset subset = table.subset();
+    if (subset == null) {
+      mergeAll(values, from, count, indexes, first, totals);
+    } else if (isSum()) {
+      for (int i = 0; i < count; i++) {
+        totals[subset.positionOf(indexes[first + i])] += values[from + i];
+      }
+    } else {
+      for (int i = 0; i < count; i++) {
+        int at = subset.positionOf(indexes[first + i]);
         totals[at] = merger.apply(totals[at], values[from + i]);
       }
     }

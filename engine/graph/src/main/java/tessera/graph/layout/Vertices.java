@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.ArrayInput;
 import tessera.core.input.ArrayOutput;
+import tessera.core.table.dense.KeySubset;
 import tessera.graph.ids.IdIndex;
 
 /** One partition's vertices, with their degrees and the weights of their edges. Never changes. */
@@ -19,6 +20,7 @@ public final class Vertices extends IdIndex {
   /** A bit for each vertex: whether it has edges. */
   private final long[] sources;
 
+  private final KeySubset sourceSubset;
   private final int[] largeVertices;
   private final long[] largeDegrees;
   private final long greatestDegree;
@@ -50,6 +52,7 @@ public final class Vertices extends IdIndex {
         IntStream.range(first, end).filter(i -> outDegrees[i] >= LARGE).forEach(large);
       }
     }
+    sourceSubset = new KeySubset(sources);
     largeVertices = large.build().toArray();
     largeDegrees =
         Arrays.stream(largeVertices)
@@ -64,6 +67,7 @@ public final class Vertices extends IdIndex {
     greatestDegree = in.number();
     degrees = in.array(char[]::new);
     sources = in.array(long[]::new);
+    sourceSubset = new KeySubset(sources);
     largeVertices = in.array(int[]::new);
     largeDegrees = in.array(long[]::new);
     outWeights = in.nullable(() -> in.array(double[]::new));
@@ -87,6 +91,11 @@ public final class Vertices extends IdIndex {
   public long outDegree(int vertex) {
     char degree = degrees[vertex];
     return degree != LARGE ? degree : largeDegrees[Arrays.binarySearch(largeVertices, vertex)];
+  }
+
+  /** The vertices that have edges. */
+  public KeySubset sources() {
+    return sourceSubset;
   }
 
   /** 1 if the vertex has no edges, and otherwise 0. */
@@ -135,6 +144,6 @@ public final class Vertices extends IdIndex {
 
   @Override
   public long bytes() {
-    return super.bytes() + 8L * sources.length + (outWeights == null ? 2L : 10L) * count();
+    return super.bytes() + 12L * sources.length + (outWeights == null ? 2L : 10L) * count();
   }
 }

@@ -21,6 +21,7 @@ import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 import tessera.graph.exchange.Changes;
 import tessera.graph.exchange.Content;
+import tessera.graph.exchange.Reach;
 import tessera.graph.exchange.Scatter;
 import tessera.graph.layout.CsrEdges;
 import tessera.graph.layout.EdgePartition;
@@ -63,7 +64,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
 
   @Override
   public void forEachVertex(Graph.Scope scope, Consumer<Graph.Vertex> visitor) {
-    try (VertexCursor cursor = cursor()) {
+    try (VertexCursor cursor = cursor(scope)) {
       for (int from = 0; from < vertices.count(); from += BATCH) {
         run.thread().checkAborted();
         int to = Math.min(vertices.count(), from + BATCH);
@@ -110,7 +111,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
 
   @Override
   public IntToDoubleFunction valuesOf(DoubleTable table) {
-    try (VertexCursor cursor = cursor()) {
+    try (VertexCursor cursor = cursor(Graph.Scope.ALL_VERTICES)) {
       VertexColumn column = cursor.column(table);
       return index -> column.merger().toDouble(column.get(index));
     }
@@ -155,7 +156,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
 
   @Override
   public void sendAlong(LongTable table, Graph.Scope scope, ToLongFunction<Graph.Vertex> value) {
-    try (VertexCursor cursor = cursor()) {
+    try (VertexCursor cursor = cursor(scope)) {
       var _ = cursor.column(table);
       send(
           table,
@@ -185,7 +186,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       Graph.Scope scope,
       BiConsumer<Graph.Vertex, A> value,
       Consumer<double[]> sent) {
-    try (VertexCursor cursor = cursor()) {
+    try (VertexCursor cursor = cursor(scope)) {
       boolean weighted = vertices.hasWeights() && !(table instanceof IntRows);
       VertexRows<A>.Sending rows = cursor.rows(table).new Sending(value, weighted);
       Scatter.Evaluation evaluation =
@@ -227,7 +228,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
       boolean asChanges,
       ToDoubleFunction<Graph.Vertex> value,
       DoubleConsumer sent) {
-    try (VertexCursor cursor = cursor()) {
+    try (VertexCursor cursor = cursor(scope)) {
       VertexColumn target = cursor.column(table);
       SourceBatch batch =
           new SourceBatch(vertices, target.merger(), Math.min(BATCH, vertices.count()));
@@ -278,16 +279,27 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
     Scatter.Evaluation evaluation = inBatches(scope, cursor, sources, sinks);
     run.beginFlush();
     int earlier = sendsByTable[table.index()]++;
-    Content content = Content.UPDATES;
-    if (asChanges) {
+    Reach reach = Reach.of(scope);
+    if (!asChanges) {
+      scatter(table, earlier, reach, Content.UPDATES, evaluation);
+    } else {
       Changes changes = views.changes(table, earlier);
-      content = changes.join(scope);
-      evaluation = changes.of(partition, evaluation);
+      Content content = changes.join(scope);
+      boolean addsSinks = changes.addsSinks();
+      Scatter.Evaluation changed = changes.of(partition, evaluation);
+      scatter(table, earlier, addsSinks ? Reach.SOURCES : reach, content, changed);
+      if (addsSinks) {
+        scatter(table, earlier, Reach.SINKS, content, changes.wholeValuesOf(partition));
+      }
     }
-    views
-        .scatter(table, earlier, scope, partition)
-        .scatter(partition, content, evaluation, run.thread());
     run.endFlush();
+  }
+
+  private void scatter(
+      Table table, int earlier, Reach reach, Content content, Scatter.Evaluation evaluation) {
+    views
+        .scatter(table, earlier, reach, partition)
+        .scatter(partition, content, evaluation, run.thread());
   }
 
   private int evaluateSources(
@@ -336,8 +348,8 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
     return partition.followed();
   }
 
-  private VertexCursor cursor() {
+  private VertexCursor cursor(Graph.Scope scope) {
     run.checkRunning();
-    return new VertexCursor(graph, partition, run);
+    return new VertexCursor(graph, partition, run, scope);
   }
 }

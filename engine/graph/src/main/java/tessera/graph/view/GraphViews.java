@@ -28,6 +28,7 @@ import tessera.graph.VertexIds;
 import tessera.graph.exchange.Changes;
 import tessera.graph.exchange.Inbound;
 import tessera.graph.exchange.Outbound;
+import tessera.graph.exchange.Reach;
 import tessera.graph.exchange.RoundMemory;
 import tessera.graph.exchange.RowRoutes;
 import tessera.graph.exchange.RowScatter;
@@ -43,11 +44,11 @@ import tessera.protocol.Placement;
 /** A loaded graph, joined to the tables on its vertices for one epoch. */
 public final class GraphViews implements KernelInput.Views, PreparedExchange {
   /** One of the times that a group's kernels send to a table in a round. */
-  private record Sending(int table, int ordinal, Graph.Scope scope, long group) {
+  private record Sending(int table, int ordinal, Reach reach, long group) {
     static final Comparator<Sending> ORDER =
         Comparator.comparingInt(Sending::table)
             .thenComparingInt(Sending::ordinal)
-            .thenComparing(Sending::scope)
+            .thenComparing(Sending::reach)
             .thenComparingLong(Sending::group);
   }
 
@@ -142,21 +143,20 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
 
   /** The scatter for a kernel that has sent to the table so many times before in this round. */
   synchronized Scatter scatter(
-      Table table, int earlier, Graph.Scope scope, EdgePartition partition) {
+      Table table, int earlier, Reach reach, EdgePartition partition) {
     PartitionGroup group = local.groupOf(partition.partition());
     return scatters.computeIfAbsent(
-        new Sending(table.index(), earlier, scope, group.identity()),
+        new Sending(table.index(), earlier, reach, group.identity()),
         _ -> {
           int index = table.index();
           Merger merger = numbers(index).merger();
           Scatter scatter =
               new Scatter(
                   group,
-                  scope,
                   sizes,
                   new EdgeMerger(
                       merger, partition.vertices().hasWeights() && table instanceof DoubleTable),
-                  new Outbound(placement, worker, prefix(index), inbound(index)),
+                  new Outbound(placement, worker, prefix(index), reach, inbound(index)),
                   memory);
           bytesInScatters.addAndGet(scatter.bytes());
           return scatter;
@@ -168,7 +168,7 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
       Table table, int earlier, Graph.Scope scope, EdgePartition partition, boolean weighted) {
     PartitionGroup group = local.groupOf(partition.partition());
     return rowScatters.computeIfAbsent(
-        new Sending(table.index(), earlier, scope, group.identity()),
+        new Sending(table.index(), earlier, Reach.of(scope), group.identity()),
         _ -> new RowScatter(group, scope, sizes, weighted, rowRoutes(table.index())));
   }
 

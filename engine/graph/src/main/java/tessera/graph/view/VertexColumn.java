@@ -1,5 +1,8 @@
 package tessera.graph.view;
 
+import org.jspecify.annotations.Nullable;
+import tessera.core.table.dense.DenseValues;
+import tessera.core.table.dense.KeySubset;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
@@ -14,17 +17,20 @@ final class VertexColumn {
 
   private final Merger merger;
   private final long[] frozen;
+  private final @Nullable KeySubset subset;
   private int[] vertices = new int[0];
   private long[] updates = new long[0];
   private int batched;
   private long batchMagnitude;
 
-  VertexColumn(NumberTable table, KernelRun run) {
+  VertexColumn(NumberTable table, KernelRun run, @Nullable KeySubset visited) {
     this.run = run;
     this.table = table;
 
     merger = table.merger();
-    frozen = run.frozen(table);
+    DenseValues values = run.frozenValues(table, visited);
+    frozen = values.array();
+    subset = values.subset();
   }
 
   Merger merger() {
@@ -32,7 +38,7 @@ final class VertexColumn {
   }
 
   long get(int vertex) {
-    return frozen[vertex];
+    return frozen[subset == null ? vertex : subset.positionOf(vertex)];
   }
 
   /** Merges the first few values, of which there is at least one, and sends them as one update. */

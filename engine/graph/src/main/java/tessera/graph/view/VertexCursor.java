@@ -25,7 +25,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   private long outDegree;
   private boolean closed;
 
-  VertexCursor(Graph graph, EdgePartition partition, KernelRun run) {
+  VertexCursor(Graph graph, EdgePartition partition, KernelRun run, Graph.Scope scope) {
     this.graph = graph;
     this.partition = partition;
     this.run = run;
@@ -41,7 +41,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
       if (table.declaration() instanceof RowTable<?> rows) {
         rowsByTable[table.index()] = new VertexRows<>(rows, vertices, run);
       } else {
-        byTable[table.index()] = new VertexColumn(numbers, run);
+        byTable[table.index()] = new VertexColumn(numbers, run, scope == Graph.Scope.SOURCES ? vertices.sources() : null);
       }
     }
   }

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
+import tessera.core.table.dense.DenseValues;
+import tessera.core.table.dense.KeySubset;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.access.ThreadContext;
@@ -136,6 +138,13 @@ public final class KernelRun {
   /** The values of the run's partition in a dense table, by key index. Read only. */
   public long[] frozen(NumberTable table) {
     return rival instanceof Borrowed loan ? loan.values(table) : table.dense(partition).frozen();
+  }
+
+  /** The same in the form that they have, for a caller that expects to read these keys, or all. */
+  public DenseValues frozenValues(NumberTable table, @Nullable KeySubset expected) {
+    return rival instanceof Borrowed loan
+        ? DenseValues.wide(loan.values(table))
+        : table.dense(partition).frozenValues(expected);
   }
 
   public int partition() {

@@ -75,20 +75,20 @@ final class DenseChain {
     }
     Arrays.fill(unsaved, 0);
     segments = whole ? 1 : segments + 1;
-    return segmentOf(values, whole, pinnedChanges);
+    return segmentOf(DenseValues.wide(values), values.length, whole, pinnedChanges);
   }
 
   /**
    * The only segment of a table of one round. The exceptions take the place of the changes, and
    * must not change.
    */
-  Segment replaceWith(long[] values, long[] elements, long[] exceptions) {
+  Segment replaceWith(DenseValues values, int length, long[] elements, long[] exceptions) {
     System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
-    return segmentOf(values, true, exceptions);
+    return segmentOf(values, length, true, exceptions);
   }
 
-  private Segment segmentOf(long[] values, boolean whole, long[] changes) {
-    PackedSegment segment = new PackedSegment(() -> new Packer(values, whole, changes), whole);
+  private Segment segmentOf(DenseValues values, int length, boolean whole, long[] changes) {
+    PackedSegment segment = new PackedSegment(() -> new Packer(values, length, whole, changes), whole);
     latest = segment;
     return new Segment(whole ? Integer.MAX_VALUE : 0, 0, segment, segment::release);
   }
@@ -101,6 +101,7 @@ final class DenseChain {
   /** One pass over a segment's two lists. */
   private final class Packer implements PackedSegment.Packer {
     private final long[] values;
+    private final @Nullable KeySubset subset;
     private final boolean whole;
     private final long[] changes;
     private final long[] block = new long[Long.SIZE];
@@ -109,12 +110,13 @@ final class DenseChain {
     private int word;
     private int previous = -1;
 
-    Packer(long[] values, boolean whole, long[] changes) {
-      this.values = values;
+    Packer(DenseValues version, int length, boolean whole, long[] changes) {
+      values = version.array();
+      subset = version.subset();
       this.whole = whole;
       this.changes = changes;
-      out = new BitOutput(whole ? values.length : 256);
-      out.writeSized(values.length);
+      out = new BitOutput(whole ? length : 256);
+      out.writeSized(length);
     }
 
     @Override
@@ -159,6 +161,8 @@ final class DenseChain {
     private long changesOrValues(boolean withValues) {
       if (!withValues) {
         return changes[word];
+      } else if (subset != null) {
+        return gatherNarrow(values, subset.firstIn(word), subset.word(word), block);
       }
       return gather(values, word, whole ? present(values, word) : pinnedElements[word], block);
     }
@@ -188,6 +192,22 @@ final class DenseChain {
     int count = 0;
     for (long rest = elements; rest != 0; rest &= rest - 1) {
       block[count++] = values[word * Long.SIZE + Long.numberOfTrailingZeros(rest)];
+    }
+    return elements;
+  }
+
+  /** Returns those of the members that are not the identity. */
+  private long gatherNarrow(long[] values, int first, long members, long[] block) {
+    long elements = 0;
+    int count = 0;
+    int position = first;
+    for (long rest = members; rest != 0; rest &= rest - 1) {
+      long value = values[position++];
+      long difference = value ^ identity;
+      long isPresent = (difference | -difference) >> 63;
+      block[count] = value;
+      count -= (int) isPresent;
+      elements |= Long.lowestOneBit(rest) & isPresent;
     }
     return elements;
   }

@@ -16,12 +16,14 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * A partition with a value for each key, in arrays. The pending array holds only this round's
- * updates, and bitmaps with a bit for each element let a quiet round pass over 64 at a time.
+ * updates, and bitmaps with a bit for each element let a quiet round pass over 64 at a time. A table
+ * of one round may be {@linkplain DenseValues narrow}.
  */
 public final class DensePartition implements NumberPartition {
   private static final int BATCH = 256;
   private static final long[] NONE = {};
   private static final int MAX_ELEMENTS = Integer.MAX_VALUE - Long.SIZE;
+  private static final int MAX_WIDENINGS = 4;
 
   private final String name;
   private final DenseKeys ownKeys;
@@ -42,14 +44,15 @@ public final class DensePartition implements NumberPartition {
   /** Made on first use, if it suits the keys. A race builds it twice, and its fields are final. */
   private @Nullable KeyBitmap bitmap;
 
-  private long[] frozen;
-  private long[] pending;
+  private final int elements;
+  private DenseVersion frozen;
+  private DenseVersion pending;
 
   /** Whether this round has called {@link #addFrozen}, as the next then probably will. */
   private boolean addedFrozen;
 
-  /** Whether the pending array has yet to be cleared, because it may be overwritten instead. */
-  private boolean pendingIsStale;
+  /** Whether this round has chosen the form of the pending version, or written to it. */
+  private boolean begun;
 
   private long[] touched;
   private long @Nullable [] removed;
@@ -87,9 +90,9 @@ public final class DensePartition implements NumberPartition {
     }
     firstKey = ownKeys.count() == 0 ? 0 : ownKeys.id(0);
     keySpan = ownKeys.count() == 0 ? 0 : ownKeys.id(ownKeys.count() - 1) - firstKey;
-    int elements = ownKeys.count() * width;
-    frozen = identities(new long[elements]);
-    pending = identities(new long[elements]);
+    elements = ownKeys.count() * width;
+    frozen = new DenseVersion(elements, merger.identity());
+    pending = new DenseVersion(elements, merger.identity());
     touched = new long[Math.ceilDiv(elements, Long.SIZE)];
     changed = new long[touched.length];
     chain = new DenseChain(merger.identity(), touched.length);
@@ -110,7 +113,16 @@ public final class DensePartition implements NumberPartition {
 
   /** The frozen values by key index. Read only, and only until this round's commit. */
   public long[] frozen() {
-    return frozen;
+    return frozen.wide();
+  }
+
+  /**
+   * The same in the form that they have.
+   *
+   * @param expected the keys that the caller will read, if not all
+   */
+  public DenseValues frozenValues(@Nullable KeySubset expected) {
+    return frozen.values(expected != null && narrowingPays(expected) ? expected : null);
   }
 
   /**
@@ -119,44 +131,63 @@ public final class DensePartition implements NumberPartition {
    */
   public long[] pendingForAll() {
     allTouched = true;
-    clearIfStale();
-    return pending;
+    return pendingAnywhere();
+  }
+
+  /**
+   * Announces writes through {@link #pendingValues}. If those to a subset come first in a round,
+   * the pending version may become narrow, so that the round passes over no other key's value.
+   *
+   * @param subset null if they may be to any key
+   */
+  public synchronized void expectWrites(@Nullable KeySubset subset) {
+    if (!begun && subset != null && narrowingPays(subset)) {
+      pending.narrowTo(subset);
+    } else if (!pending.isWide() && (subset == null || !pending.isNarrowTo(subset))) {
+      var _ = pending.writableWide();
+    }
+    begun = true;
+  }
+
+  /** As {@link #pendingForAll}, for writes that have been announced. */
+  public DenseValues pendingValues() {
+    allTouched = true;
+    return pending.writable();
+  }
+
+  /** A job that keeps needing wide arrays would only allocate them again and again. */
+  private boolean narrowingPays(KeySubset subset) {
+    return lifetime == Lifetime.ROUND
+        && width == 1
+        && subset.positions() <= elements / 2
+        && frozen.widenings() + pending.widenings() <= MAX_WIDENINGS;
+  }
+
+  private long[] pendingAnywhere() {
+    begun = true;
+    return pending.writableWide();
   }
 
   /**
    * For a sum: adds each frozen value to the pending one. It is quickest as a round's first write.
    */
   public synchronized void addFrozen() {
-    if (pendingIsStale) {
-      System.arraycopy(frozen, 0, pending, 0, frozen.length);
-    } else {
-      for (int i = 0; i < frozen.length; i++) {
-        pending[i] += frozen[i];
-      }
-    }
-    pendingIsStale = false;
+    pending.add(frozen);
+    begun = true;
     addedFrozen = true;
     allTouched = true;
   }
 
-  private void clearIfStale() {
-    if (pendingIsStale) {
-      identities(pending);
-      pendingIsStale = false;
-    }
-  }
-
   /** Merges one update to a key's element. Hold this partition's monitor. */
   public void mergeAt(int element, long bits) {
-    clearIfStale();
-    pending[element] = merger.apply(pending[element], bits);
+    long[] values = pendingAnywhere();
+    values[element] = merger.apply(values[element], bits);
     touched[element >>> 6] |= 1L << element;
   }
 
   /** Merges an update to all of a key's elements. Hold this partition's monitor. */
   public void mergeRow(int index, long[] bits, int from) {
-    clearIfStale();
-    rows.merge(pending, index * width, bits, from);
+    rows.merge(pendingAnywhere(), index * width, bits, from);
     int end = (index + 1) * width;
     for (int element = index * width; element < end; element = (element | 63) + 1) {
       touched[element >>> 6] |= (-1L >>> Math.max(0, Long.SIZE - (end - element))) << element;
@@ -194,7 +225,7 @@ public final class DensePartition implements NumberPartition {
   @Override
   public long get(long key) {
     int index = ownKeys.indexOf(key);
-    return index < 0 ? merger.identity() : frozen[index * width];
+    return index < 0 ? merger.identity() : frozen()[index * width];
   }
 
   @Override
@@ -203,7 +234,7 @@ public final class DensePartition implements NumberPartition {
     if (index < 0) {
       Arrays.fill(into, at, at + width, merger.identity());
     } else {
-      System.arraycopy(frozen, index * width, into, at, width);
+      System.arraycopy(frozen(), index * width, into, at, width);
     }
     return index >= 0;
   }
@@ -212,7 +243,7 @@ public final class DensePartition implements NumberPartition {
   public boolean readSlice(long key, int firstElement, long[] into) {
     int index = ownKeys.indexOf(key);
     Arrays.setAll(
-        into, i -> index < 0 ? merger.identity() : frozen[index * width + firstElement + i]);
+        into, i -> index < 0 ? merger.identity() : frozen()[index * width + firstElement + i]);
     return index >= 0;
   }
 
@@ -223,7 +254,7 @@ public final class DensePartition implements NumberPartition {
       int count = Math.min(BATCH, to - first);
       long[] batch = Arrays.copyOfRange(keys, first, first + count);
       indexesOf(batch, count, indexes);
-      if (width == 1 && frozen.length > 0) {
+      if (width == 1 && elements > 0) {
         readSingles(indexes, batch, answer, first * (Long.BYTES + 1));
         continue;
       }
@@ -233,7 +264,7 @@ public final class DensePartition implements NumberPartition {
           Bytes.putLong(
               answer,
               at,
-              indexes[i] < 0 ? merger.identity() : frozen[indexes[i] * width + element]);
+              indexes[i] < 0 ? merger.identity() : frozen()[indexes[i] * width + element]);
         }
         answer[at] = (byte) (indexes[i] < 0 ? 0 : 1);
       }
@@ -242,8 +273,9 @@ public final class DensePartition implements NumberPartition {
 
   /** Reading is a loop of its own, so that it has many cache misses in flight. */
   private void readSingles(int[] indexes, long[] values, byte[] answer, int start) {
+    long[] all = frozen();
     for (int i = 0; i < values.length; i++) {
-      values[i] = frozen[Math.max(0, indexes[i])];
+      values[i] = all[Math.max(0, indexes[i])];
     }
     for (int i = 0, at = start; i < values.length; i++, at += Long.BYTES + 1) {
       Bytes.putLong(answer, at, indexes[i] < 0 ? merger.identity() : values[i]);
@@ -257,7 +289,7 @@ public final class DensePartition implements NumberPartition {
     for (int i = 0; i < keys.length; i += 1 + keys.length / Integer.SIZE) {
       balance += Long.compareUnsigned(keys[i] - firstKey, keySpan) <= 0 ? 3 : -1;
     }
-    return balance > 0 && frozen.length > 0;
+    return balance > 0 && elements > 0;
   }
 
   /**
@@ -266,10 +298,11 @@ public final class DensePartition implements NumberPartition {
   public int[] readOwn(long[] keys, long[] values) {
     int[] indexes = new int[keys.length];
     indexesOf(keys, keys.length, indexes);
+    long[] all = frozen();
     int others = 0;
     for (int i = 0; i < keys.length; i++) {
       int index = indexes[i];
-      values[i] = frozen[index & ~(index >> 31)];
+      values[i] = all[index & ~(index >> 31)];
       indexes[others] = i;
       others += index >>> 31;
     }
@@ -297,7 +330,7 @@ public final class DensePartition implements NumberPartition {
   @Override
   public void forEach(Visitor visitor) {
     for (int index = 0; index < ownKeys.count(); index++) {
-      visitor.visit(ownKeys.id(index), frozen, index * width);
+      visitor.visit(ownKeys.id(index), frozen(), index * width);
     }
   }
 
@@ -308,7 +341,7 @@ public final class DensePartition implements NumberPartition {
       keys ^= exceptions.length == 0 ? 0 : exceptions[word];
       for (long rest = keys; rest != 0; rest &= rest - 1) {
         int index = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-        visitor.visit(ownKeys.id(index), frozen, index);
+        visitor.visit(ownKeys.id(index), frozen(), index);
       }
     }
   }
@@ -318,7 +351,7 @@ public final class DensePartition implements NumberPartition {
     long present = 0;
     for (long rest = changed[word]; rest != 0; rest &= rest - 1) {
       int element = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-      present |= (frozen[element] == merger.identity() ? 0L : 1L) << element;
+      present |= (frozen()[element] == merger.identity() ? 0L : 1L) << element;
     }
     return present;
   }
@@ -455,7 +488,6 @@ public final class DensePartition implements NumberPartition {
       removed = setAll(new long[touched.length]);
     }
     allTouched = false;
-    clearIfStale();
     chain.detach();
     boolean hasExceptions = lifetime == Lifetime.ROUND && keeping && width == 1;
     onlyKept =
@@ -468,6 +500,7 @@ public final class DensePartition implements NumberPartition {
       swapVersions();
     }
     addedFrozen = false;
+    begun = false;
     keeping = false;
     clearing = false;
     if (removed != null) {
@@ -476,12 +509,12 @@ public final class DensePartition implements NumberPartition {
     return withinBound;
   }
 
-  private long[] setAll(long[] elements) {
-    Arrays.fill(elements, -1);
-    if (elements.length > 0) {
-      elements[elements.length - 1] = -1L >>> -frozen.length;
+  private long[] setAll(long[] bitmap) {
+    Arrays.fill(bitmap, -1);
+    if (bitmap.length > 0) {
+      bitmap[bitmap.length - 1] = -1L >>> -elements;
     }
-    return elements;
+    return bitmap;
   }
 
   private boolean foldPending() {
@@ -492,14 +525,16 @@ public final class DensePartition implements NumberPartition {
       if ((touched[word] | gone | changed[word]) == 0) {
         continue;
       }
+      long[] values = frozen.writableWide();
+      long[] updates = pending.writableWide();
       long differing = 0;
       for (long rest = touched[word] | gone; rest != 0; rest &= rest - 1) {
         int element = word * Long.SIZE + Long.numberOfTrailingZeros(rest);
-        long before = frozen[element];
+        long before = values[element];
         long after =
-            merger.apply((gone & 1L << element) == 0 ? before : identity, pending[element]);
-        frozen[element] = after;
-        pending[element] = identity;
+            merger.apply((gone & 1L << element) == 0 ? before : identity, updates[element]);
+        values[element] = after;
+        updates[element] = identity;
         differing |= (after == before ? 0L : 1L) << element;
         withinBound &= !merger.exceeds(after);
       }
@@ -514,17 +549,16 @@ public final class DensePartition implements NumberPartition {
   }
 
   private void swapVersions() {
-    long[] stale = frozen;
+    DenseVersion stale = frozen;
     long[] staleElements = changed;
+    pending.endWriting();
     frozen = pending;
     changed = touched;
     pending = stale;
-    pendingIsStale = addedFrozen;
-    for (int word = 0; !pendingIsStale && word < staleElements.length; word++) {
-      if (staleElements[word] != 0) {
-        int from = word * Long.SIZE;
-        Arrays.fill(stale, from, Math.min(from + Long.SIZE, stale.length), merger.identity());
-      }
+    if (addedFrozen || !stale.isWide()) {
+      stale.discard();
+    } else {
+      stale.clear(staleElements);
     }
     touched = staleElements;
     Arrays.fill(touched, 0);
@@ -533,14 +567,14 @@ public final class DensePartition implements NumberPartition {
   @Override
   public synchronized Snapshot snapshot(int table, int partition) {
     if (lifetime == Lifetime.JOB) {
-      return chain.next(frozen, changed).asSnapshot(table, partition);
+      return chain.next(frozen(), changed).asSnapshot(table, partition);
     }
     if (onlyKept) {
       long[] present = new long[changed.length];
       Arrays.setAll(present, this::present);
-      return chain.replaceWith(frozen, changed, present).asSnapshot(table, partition);
+      return chain.replaceWith(frozen.values(null), elements, changed, present).asSnapshot(table, partition);
     }
-    return chain.replaceWith(frozen, changed, exceptions).asSnapshot(table, partition);
+    return chain.replaceWith(frozen.values(null), elements, changed, exceptions).asSnapshot(table, partition);
   }
 
   @Override
@@ -551,12 +585,13 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
+    long[] values = frozen.restorable();
     if (lifetime == Lifetime.JOB) {
-      chain.read(segment, frozen, new long[changed.length], changed);
+      chain.read(segment, values, new long[changed.length], changed);
     } else {
       onlyKept = false;
       exceptions = new long[changed.length];
-      chain.read(segment, frozen, changed, exceptions);
+      chain.read(segment, values, changed, exceptions);
     }
   }
 
@@ -571,7 +606,8 @@ public final class DensePartition implements NumberPartition {
       return false;
     }
     marks = 0;
-    identities(pending);
+    pending.discard();
+    begun = false;
     Arrays.fill(touched, 0);
     removed = null;
     allTouched = false;
@@ -587,11 +623,6 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public long bytes() {
-    return 2L * Long.BYTES * frozen.length + chain.bytes();
-  }
-
-  private long[] identities(long[] values) {
-    Arrays.fill(values, merger.identity());
-    return values;
+    return 2L * Long.BYTES * elements + chain.bytes();
   }
 }
