@@ -56,6 +56,23 @@ class SendChangesTest {
         .isEqualTo(whole);
   }
 
+  /** Totals are then kept for the sources alone, and routes are long enough to be predicted. */
+  @Test
+  void soDoesEveryRoundOnAGraphOfMostlySinks(JobTester tester) {
+    Random random = new Random(2);
+    StringBuilder links = new StringBuilder();
+    for (int link = 0; link < 8000; link++) {
+      int target = link % 2 == 0 ? 5 * random.nextInt(600) : random.nextInt(3000);
+      links.append(5 * random.nextInt(600)).append(' ').append(target).append('\n');
+    }
+    tester.partitions(4).file("links", links.toString());
+    List<String> whole =
+        tester.crashRuns(0).run(() -> job(false, sender -> vary(sender, false)), "--input", "links").lines();
+    assertThat(tester.crashRuns(5).run(() -> job(false, sender -> vary(sender, true)), "--input", "links").lines())
+        .hasSizeGreaterThan(2000)
+        .isEqualTo(whole);
+  }
+
   private static void vary(Sender sender, boolean asChanges) {
     Scope scope = sender.round / 3 % 2 == 0 ? Scope.SOURCES : Scope.ALL_VERTICES;
     if (sender.round == 10) {

@@ -1,5 +1,10 @@
 package tessera.graph.exchange;
 
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Set;
+import tessera.graph.layout.PartitionGroup;
+import tessera.graph.layout.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -44,6 +49,23 @@ public final class Changes {
     this.inbound = inbound;
     this.memory = memory;
     onHeap = inbound.addsChanges() && memory.reserveLastValues();
+    long totals = onHeap ? totalsToSources(graph) : 0;
+    if (onHeap && memory.reserveHistories(Histories.BYTES_PER_VALUE * totals)) {
+      inbound.histories.reserve(totals);
+    }
+  }
+
+  /** How many this worker sends and receives in a round. */
+  private static long totalsToSources(LocalGraph graph) {
+    long sent =
+        graph.groups().stream()
+            .flatMap(group -> group.external().targetBlocks().stream())
+            .flatMap(block -> block.routes().stream())
+            .filter(route -> !route.toSinks() && !graph.holds(route.partition()))
+            .mapToLong(Route::values)
+            .sum();
+    Set<Long> own = graph.groups().stream().map(PartitionGroup::identity).collect(toSet());
+    return sent + graph.partitions().stream().mapToLong(each -> each.routing().totalsToSources(own)).sum();
   }
 
   /** Notes that one more kernel sends, and returns what all of them send in this round. */

@@ -10,7 +10,7 @@ enum Coding {
   /** The same, after {@link #makeUnsigned}. */
   PACKED_SIGNED,
   /**
-   * In {@link ExpGolomb} code, which saves under two bits a value and takes three times as long.
+   * In {@link ExpGolomb} code, which saves two bits a value and takes twice as long.
    */
   GOLOMB;
 

@@ -69,23 +69,39 @@ public record ExpGolomb(int count, int shift, int order, int unaryBits) {
     return Math.ceilDiv(unaryBits, Byte.SIZE);
   }
 
+  /** Sets a bit where each length ends. Several share a word, so that is stored only when full. */
   private void writeLengths(long[] values, int from, byte[] bytes, int start) {
     long word = 0;
-    for (int i = from, bit = 0; i < from + count; i++) {
-      int length = Bits.toHold(values[i]) - order;
-      int end = (bit & 7) + length;
-      word |= 1L << (end - 1);
-      Bytes.putLong(bytes, start + (bit >>> 3), word);
-      word >>>= end & -8;
-      bit += length;
+    int at = start;
+    int bit = -1;
+    int least = Long.SIZE - order;
+    for (int i = from; i < from + count; i++) {
+      bit += least - Long.numberOfLeadingZeros(values[i]);
+      if (bit >= Long.SIZE) {
+        Bytes.putLong(bytes, at, word);
+        at += Long.BYTES;
+        bit -= Long.SIZE;
+        word = 0;
+      }
+      word |= 1L << bit;
     }
+    Bytes.putLong(bytes, at, word);
   }
 
+  /** Two values share a store if they fit. */
   private void writeLowBits(long[] values, int from, byte[] bytes, int start) {
     long word = 0;
-    for (int i = from, bit = 0; i < from + count; i++) {
-      int length = Bits.toHold(values[i]) - 1;
-      word |= (values[i] ^ (1L << length)) << (bit & 7);
+    int bit = 0;
+    for (int i = from, end = from + count; i < end; i++) {
+      int length = 63 - Long.numberOfLeadingZeros(values[i]);
+      long low = values[i] ^ (1L << length);
+      if (i + 1 < end && (values[i] | values[i + 1]) >>> 28 == 0) {
+        long next = values[++i];
+        int more = 63 - Long.numberOfLeadingZeros(next);
+        low |= (next ^ (1L << more)) << length;
+        length += more;
+      }
+      word |= low << (bit & 7);
       Bytes.putLong(bytes, start + (bit >>> 3), word);
       word >>>= ((bit & 7) + length) & -8;
       bit += length;

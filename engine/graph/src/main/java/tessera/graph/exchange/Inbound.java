@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
@@ -51,6 +52,8 @@ public final class Inbound {
     int joining;
   }
 
+  final Histories histories = new Histories();
+
   private final LocalGraph graph;
   private final NumberTable table;
   private final BlockSizes sizes;
@@ -86,8 +89,13 @@ public final class Inbound {
     EdgePartition partition = graph.partition(message.getInt());
     long route = message.getLong();
     count(partition.partition(), CONTENTS.get(message.get()), Reach.BY_NUMBER.get(message.get()));
-    Coding coding = Coding.ALL.get(message.get());
+    int willing = message.getInt();
+    if (willing >= 0) {
+      histories.noteWilling(willing);
+    }
     List<RoutingTable.Entry> entries = partition.routing().entriesOf(route);
+    BiFunction<byte[], Integer, Decoder> decoding =
+        readCoding(message, partition.partition(), entries.getFirst());
     int count = Objects.checkIndex(message.getChar(), KeyBlock.MAX_KEYS + 1);
     int start = message.arrayOffset() + message.position();
     int vertices = partition.vertices().count();
@@ -99,7 +107,7 @@ public final class Inbound {
               .computeIfAbsent(partition.partition(), _ -> new DeferredTotals())
               .add(
                   entries.getFirst().vertices(),
-                  coding::decoder,
+                  decoding,
                   message.array(),
                   start,
                   message.remaining());
@@ -109,9 +117,21 @@ public final class Inbound {
       return;
     }
     Buffers buffers = borrow();
-    coding.decoder(message.array(), start).next(buffers.values, count);
+    decoding.apply(message.array(), start).next(buffers.values, count);
     merge(partition.partition(), entries, buffers.values, 0, count, buffers.read);
     giveBack(buffers);
+  }
+
+  private BiFunction<byte[], Integer, Decoder> readCoding(
+      ByteBuffer message, int partition, RoutingTable.Entry route) {
+    if (message.get() == 0) {
+      return Coding.ALL.get(message.get())::decoder;
+    }
+    Predictor.History history =
+        histories.toReceive(partition, route.route(), route.vertices().length(), message.get());
+    Predictor predictor = Predictor.read(message);
+    Coding coding = Coding.ALL.get(message.get());
+    return (bytes, start) -> predictor.adding(coding.decoder(bytes, start), history);
   }
 
   private void mergeDeferred(int partition) {

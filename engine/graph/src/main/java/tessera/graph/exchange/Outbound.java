@@ -7,14 +7,21 @@ import tessera.graph.layout.Route;
 import tessera.protocol.Placement;
 
 /**
- * Sends one scatter's values along routes. After the prefix, a message has its partition, the
- * {@link Route#id} of its route, its {@link Content}, its {@link Reach}, its {@link Coding} and the number of values;
- * and then those.
+ * Sends one scatter's values along routes. After the prefix, a message has:
+ *
+ * <ol>
+ *   <li>its partition, and the {@link Route#id} of its route;
+ *   <li>its {@link Content} and {@link Reach};
+ *   <li>its sender, if that keeps {@link Histories}, or else -1;
+ *   <li>whether it has a {@link Predictor}; if so, how many messages its history has seen, and that;
+ *   <li>its {@link Coding}, the number of values, and those.
+ * </ol>
  */
 public final class Outbound {
-  private static final int HEADER_BYTES = Integer.BYTES + Long.BYTES + 3 + Character.BYTES;
+  private static final int MAX_HEADER_BYTES =
+      2 * Integer.BYTES + Long.BYTES + 5 + Predictor.BYTES + Character.BYTES;
 
-  /** With more workers, bytes may travel twice and are worth the slower code. */
+  /** With more workers, bytes may travel twice, and even whole values repay the slower code. */
   private static final int MOST_WORKERS_WITH_CHEAP_BYTES = 128;
 
   private static final int SAMPLED_VALUES = 16;
@@ -60,23 +67,29 @@ public final class Outbound {
       local.merge(route.partition(), id, values, from, count);
       return;
     }
+    boolean inSeries = count > 1 && content != Content.UPDATES && local.addsChanges();
+    boolean areChanges = inSeries && content == Content.CHANGES && reach != Reach.SINKS;
+    Optional<Predictor.History> history =
+        areChanges ? local.histories.toSend(owner, route, id) : Optional.empty();
+    int earlier = history.map(Predictor.History::messages).orElse(0);
+    Optional<Predictor> predictor = history.map(each -> Predictor.subtract(values, from, each));
     Optional<ExpGolomb> code =
-        count > 1
-                && content != Content.UPDATES
-                && local.addsChanges()
-                && savesEnough(values, from, count)
+        areChanges || (inSeries && savesEnough(values, from, count))
             ? ExpGolomb.prepare(values, from, count)
             : Optional.empty();
     int maxBytes = code.isPresent() ? code.get().bytes() : BitPacking.maxBytes(count);
-    ByteBuffer message = thread.message(owner, prefix.length + HEADER_BYTES + maxBytes);
+    ByteBuffer message = thread.message(owner, prefix.length + MAX_HEADER_BYTES + maxBytes);
     message
         .put(prefix)
         .putInt(route.partition())
         .putLong(id)
         .put((byte) Inbound.CONTENTS.indexOf(content))
-        .put((byte) Reach.BY_NUMBER.indexOf(reach));
+        .put((byte) Reach.BY_NUMBER.indexOf(reach))
+        .putInt(local.histories.isReserved() ? worker : -1)
+        .put((byte) (predictor.isPresent() ? 1 : 0));
+    predictor.ifPresent(each -> each.write(message.put((byte) earlier)));
     Coding coding = code.isPresent() ? Coding.GOLOMB : Coding.PACKED;
-    if (code.isEmpty() && count > 1 && content == Content.CHANGES && reach != Reach.SINKS && local.addsChanges()) {
+    if (code.isEmpty() && areChanges) {
       coding = Coding.PACKED_SIGNED;
       Coding.makeUnsigned(values, from, count);
     }
@@ -93,7 +106,7 @@ public final class Outbound {
   }
 
   /**
-   * Whether to use {@link Coding#GOLOMB}, which also drops the zeros that rounded values end in.
+   * Whether whole values go in {@link Coding#GOLOMB}, which also drops the zeros that rounded values end in.
    */
   private boolean savesEnough(long[] values, int from, int count) {
     long union = 0;

@@ -95,11 +95,15 @@ public final class RoundMemory {
   /** However little is spare, bins get a twenty-fourth of the heap, or passes would be too many. */
   private static final int HEAP_BYTES_PER_LEAST_ENTRY = 24 * MemoryBudget.BIN_ENTRY_BYTES;
 
+  /** The load's results may lie in what the budget leaves, so the reserve must be able to hold these. */
+  private static final int HEAP_BYTES_PER_HISTORY_BYTE = 10;
+
   private final LocalGraph graph;
   private final BlockSizes sizes;
   private final MemoryBudget budget;
   private final Map<Integer, Queue<SoftReference<long[]>>> spareArrays = new TreeMap<>();
   private long roomForValues;
+  private long roomForHistories;
 
   /** What the budget leaves for bins and for the values that were last sent. */
   private long freeBytes;
@@ -116,6 +120,7 @@ public final class RoundMemory {
     budget = graph.budget();
     binBytes = budget.binBytes();
     freeBytes = budget.spareBytes() - Long.BYTES * budget.sources() - graph.residentBytes();
+    roomForHistories = budget.heapBytes() / HEAP_BYTES_PER_HISTORY_BYTE;
     roomForValues = budget.valueBytes(graph.residentBytes());
   }
 
@@ -151,6 +156,17 @@ public final class RoundMemory {
     }
     freeBytes -= wanted;
     binBytes = Math.min(binBytes, freeBytes);
+    bytes += wanted;
+    return true;
+  }
+
+  /** Takes room for {@link Histories}, if the bins do not need it. */
+  synchronized boolean reserveHistories(long wanted) {
+    if (wanted > Math.min(freeBytes - binBytes, roomForHistories)) {
+      return false;
+    }
+    freeBytes -= wanted;
+    roomForHistories -= wanted;
     bytes += wanted;
     return true;
   }

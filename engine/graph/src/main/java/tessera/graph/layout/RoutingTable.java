@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import tessera.core.input.ArrayInput;
 import tessera.core.input.ArrayOutput;
 import tessera.core.input.LocalFile;
@@ -38,6 +39,16 @@ public final class RoutingTable {
   long totals() {
     return byRoute.values().stream()
         .flatMap(List::stream)
+        .mapToLong(entry -> entry.vertices.length())
+        .sum();
+  }
+
+  /** How many of those are for sources, and come from other groups than these. */
+  public long totalsToSources(Set<Long> exceptGroups) {
+    return byRoute.values().stream()
+        .flatMap(List::stream)
+        .filter(entry -> !exceptGroups.contains(entry.group))
+        .filter(entry -> !Route.leadsToSinks(entry.route, entry.group))
         .mapToLong(entry -> entry.vertices.length())
         .sum();
   }

@@ -64,6 +64,18 @@ class PlantedBugsTest {
               "last[first + i] = value - (value >> 8);",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
+              "a receiver that predicts from other values than its sender",
+              "graph/exchange/Predictor",
+              "values[i] = value; predicted[start + i] = (float) value;",
+              "values[i] = value; predicted[start + i] = (float) (value / 2);",
+              "CrashesLeaveResultsIdentical"),
+          new PlantedBug(
+              "a checkpoint of the sources' totals that begins each word with the wrong one",
+              "core/table/dense/DenseChain",
+              "int position = first;",
+              "int position = first - 1;",
+              "CrashesLeaveResultsIdentical"),
+          new PlantedBug(
               "a receiver that takes a route's first total for all of them",
               "graph/exchange/Inbound",
               "if (count > 1) {",
