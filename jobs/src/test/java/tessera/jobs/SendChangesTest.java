@@ -67,8 +67,15 @@ class SendChangesTest {
     }
     tester.partitions(4).file("links", links.toString());
     List<String> whole =
-        tester.crashRuns(0).run(() -> job(false, sender -> vary(sender, false)), "--input", "links").lines();
-    assertThat(tester.crashRuns(5).run(() -> job(false, sender -> vary(sender, true)), "--input", "links").lines())
+        tester
+            .crashRuns(0)
+            .run(() -> job(false, sender -> vary(sender, false)), "--input", "links")
+            .lines();
+    assertThat(
+            tester
+                .crashRuns(5)
+                .run(() -> job(false, sender -> vary(sender, true)), "--input", "links")
+                .lines())
         .hasSizeGreaterThan(2000)
         .isEqualTo(whole);
   }

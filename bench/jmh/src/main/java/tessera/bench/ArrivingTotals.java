@@ -82,7 +82,13 @@ public class ArrivingTotals {
           .add(routes.get(route), BitPacking::decoder, message, 0, length);
     }
     for (int partition = 0; partition < PARTITIONS; partition++) {
-      deferred.get(partition).mergeInto(DenseValues.wide(tables[partition]), VERTICES, BlockSizes.DEFAULT.blockVertices(), sum);
+      deferred
+          .get(partition)
+          .mergeInto(
+              DenseValues.wide(tables[partition]),
+              VERTICES,
+              BlockSizes.DEFAULT.blockVertices(),
+              sum);
     }
   }
 

@@ -23,7 +23,8 @@ class NarrowVersionsTest {
   private static final int KEYS = 300;
 
   private final Random random = new Random(1);
-  private final int[] members = IntStream.range(0, KEYS).filter(_ -> random.nextInt(4) == 0).toArray();
+  private final int[] members =
+      IntStream.range(0, KEYS).filter(_ -> random.nextInt(4) == 0).toArray();
   private final KeySubset subset = subsetOf(members);
 
   @Test
@@ -42,7 +43,10 @@ class NarrowVersionsTest {
         wide.commit();
         DenseValues values = tested.frozenValues(random.nextBoolean() ? subset : null);
         narrowRounds += values.subset() == null ? 0 : 1;
-        assertThat(IntStream.range(0, KEYS).mapToLong(i -> values.array()[values.positionOf(i)]).toArray())
+        assertThat(
+                IntStream.range(0, KEYS)
+                    .mapToLong(i -> values.array()[values.positionOf(i)])
+                    .toArray())
             .isEqualTo(wide.frozen());
         byte[] segment = save(tested);
         assertThat(segment).isEqualTo(save(wide));
@@ -65,7 +69,11 @@ class NarrowVersionsTest {
   void aWriteOutsideTheAnnouncedSubsetFailsTheRound() {
     DensePartition partition = dense(Merger.ofLongs("tested", Merge.sum()));
     partition.expectWrites(subset);
-    int other = IntStream.range(0, KEYS).filter(i -> Arrays.binarySearch(members, i) < 0).max().orElseThrow();
+    int other =
+        IntStream.range(0, KEYS)
+            .filter(i -> Arrays.binarySearch(members, i) < 0)
+            .max()
+            .orElseThrow();
     DenseValues pending = partition.pendingValues();
     pending.array()[pending.positionOf(other)] = 1;
     assertThatThrownBy(partition::commit).isInstanceOf(Violation.class);

@@ -2,18 +2,18 @@ package tessera.graph.exchange;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.util.Set;
-import tessera.graph.layout.PartitionGroup;
-import tessera.graph.layout.Route;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tessera.graph.Graph;
 import tessera.graph.exchange.RoundMemory.KeptValues;
 import tessera.graph.layout.EdgePartition;
 import tessera.graph.layout.LocalGraph;
+import tessera.graph.layout.PartitionGroup;
+import tessera.graph.layout.Route;
 
 /**
  * The sending end of {@code sendChanges}, for one table on one worker.
@@ -65,7 +65,8 @@ public final class Changes {
             .mapToLong(Route::values)
             .sum();
     Set<Long> own = graph.groups().stream().map(PartitionGroup::identity).collect(toSet());
-    return sent + graph.partitions().stream().mapToLong(each -> each.routing().totalsToSources(own)).sum();
+    return sent
+        + graph.partitions().stream().mapToLong(each -> each.routing().totalsToSources(own)).sum();
   }
 
   /** Notes that one more kernel sends, and returns what all of them send in this round. */

@@ -9,9 +9,7 @@ enum Coding {
   PACKED,
   /** The same, after {@link #makeUnsigned}. */
   PACKED_SIGNED,
-  /**
-   * In {@link ExpGolomb} code, which saves two bits a value and takes twice as long.
-   */
+  /** In {@link ExpGolomb} code, which saves two bits a value and takes twice as long. */
   GOLOMB;
 
   /** By their numbers in messages. */

@@ -92,7 +92,8 @@ public final class DeferredTotals {
   }
 
   /** Merges and forgets all that was kept, into about so many values at a time. */
-  public synchronized void mergeInto(DenseValues totals, int vertices, int blockValues, EdgeMerger merger) {
+  public synchronized void mergeInto(
+      DenseValues totals, int vertices, int blockValues, EdgeMerger merger) {
     if (messages.isEmpty()) {
       return;
     }

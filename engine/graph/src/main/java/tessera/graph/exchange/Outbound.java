@@ -13,7 +13,8 @@ import tessera.protocol.Placement;
  *   <li>its partition, and the {@link Route#id} of its route;
  *   <li>its {@link Content} and {@link Reach};
  *   <li>its sender, if that keeps {@link Histories}, or else -1;
- *   <li>whether it has a {@link Predictor}; if so, how many messages its history has seen, and that;
+ *   <li>whether it has a {@link Predictor}; if so, how many messages its history has seen, and
+ *       that;
  *   <li>its {@link Coding}, the number of values, and those.
  * </ol>
  */
@@ -106,7 +107,8 @@ public final class Outbound {
   }
 
   /**
-   * Whether whole values go in {@link Coding#GOLOMB}, which also drops the zeros that rounded values end in.
+   * Whether whole values go in {@link Coding#GOLOMB}, which also drops the zeros that rounded
+   * values end in.
    */
   private boolean savesEnough(long[] values, int from, int count) {
     long union = 0;

@@ -68,8 +68,8 @@ public record Predictor(int shift, float last, float second, float third) {
   }
 
   /**
-   * Replaces a message's values by their residuals, and adds them to the history. Sizes have a heavy
-   * tail, so the factors are fitted by iteratively reweighted least squares, in two steps.
+   * Replaces a message's values by their residuals, and adds them to the history. Sizes have a
+   * heavy tail, so the factors are fitted by iteratively reweighted least squares, in two steps.
    */
   public static Predictor subtract(long[] values, int from, History history) {
     long union = 0;

@@ -95,7 +95,10 @@ public final class RoundMemory {
   /** However little is spare, bins get a twenty-fourth of the heap, or passes would be too many. */
   private static final int HEAP_BYTES_PER_LEAST_ENTRY = 24 * MemoryBudget.BIN_ENTRY_BYTES;
 
-  /** The load's results may lie in what the budget leaves, so the reserve must be able to hold these. */
+  /**
+   * The load's results may lie in what the budget leaves, so the reserve must be able to hold
+   * these.
+   */
   private static final int HEAP_BYTES_PER_HISTORY_BYTE = 10;
 
   private final LocalGraph graph;

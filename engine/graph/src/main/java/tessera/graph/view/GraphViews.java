@@ -142,8 +142,7 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
   }
 
   /** The scatter for a kernel that has sent to the table so many times before in this round. */
-  synchronized Scatter scatter(
-      Table table, int earlier, Reach reach, EdgePartition partition) {
+  synchronized Scatter scatter(Table table, int earlier, Reach reach, EdgePartition partition) {
     PartitionGroup group = local.groupOf(partition.partition());
     return scatters.computeIfAbsent(
         new Sending(table.index(), earlier, reach, group.identity()),

@@ -1,11 +1,11 @@
 package tessera.graph.view;
 
 import org.jspecify.annotations.Nullable;
-import tessera.core.table.dense.DenseValues;
-import tessera.core.table.dense.KeySubset;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.table.NumberTable;
 import tessera.core.table.dense.DensePartition;
+import tessera.core.table.dense.DenseValues;
+import tessera.core.table.dense.KeySubset;
 import tessera.core.table.primitive.Merger;
 
 /** One partition of a table on vertices, as a kernel reads and updates it by vertex index. */

@@ -37,7 +37,11 @@ class PredictorTest {
     for (int round = 0; round < 8; round++) {
       double[] parts = {Math.pow(0.85, round), Math.pow(0.5, round), Math.pow(-0.7, round)};
       long[] values = new long[VALUES];
-      Arrays.setAll(values, i -> Math.round(sizes[i][0] * parts[0] + sizes[i][1] * parts[1] + sizes[i][2] * parts[2]) << 10);
+      Arrays.setAll(
+          values,
+          i ->
+              Math.round(sizes[i][0] * parts[0] + sizes[i][1] * parts[1] + sizes[i][2] * parts[2])
+                  << 10);
       long most = Arrays.stream(roundTrip(values)).map(Math::abs).max().orElseThrow();
       assertThat(most < 16).as("round %d leaves %d", round, most).isEqualTo(round >= 3);
     }

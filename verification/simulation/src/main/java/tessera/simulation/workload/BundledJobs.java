@@ -17,7 +17,7 @@ import tessera.testkit.world.World;
 /** PageRank, components and k-means on small inputs. There are few, so each has one clean run. */
 final class BundledJobs {
   static final List<SingleJobRun> ALL =
-      IntStream.range(0, 18).mapToObj(BundledJobs::numbered).toList();
+      IntStream.range(0, 24).mapToObj(each -> each < 18 ? numbered(each) : crawl(each)).toList();
 
   private BundledJobs() {}
 
@@ -34,6 +34,23 @@ final class BundledJobs {
           new SingleJobRun(
               PageRank::new, List.of("--input", input, iterations), links(input, random));
     };
+  }
+
+  /** PageRank where most pages have no links, so that rounds keep totals for the others alone. */
+  private static SingleJobRun crawl(int number) {
+    SeededRandom random = new SeededRandom(number);
+    String input = World.SHARED + "/input-" + number;
+    int fetched = random.between(20, 150);
+    StringBuilder text = new StringBuilder();
+    for (int link = 0; link < 8 * fetched; link++) {
+      text.append(5 * random.below(fetched)).append(' ');
+      text.append(link % 2 == 0 ? 5 * random.below(fetched) : random.below(5 * fetched))
+          .append('\n');
+    }
+    return new SingleJobRun(
+        PageRank::new,
+        List.of("--input", input, "--iterations=" + random.between(4, 12)),
+        Map.of(input + "/links", text.toString().getBytes(StandardCharsets.UTF_8)));
   }
 
   /**

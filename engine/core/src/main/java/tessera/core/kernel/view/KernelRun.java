@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.TaskThread;
-import tessera.core.table.dense.DenseValues;
-import tessera.core.table.dense.KeySubset;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.access.ThreadContext;
+import tessera.core.table.dense.DenseValues;
+import tessera.core.table.dense.KeySubset;
 import tessera.protocol.Placement;
 
 /** One run of a kernel on one partition: what its views work with, and whether they still may. */

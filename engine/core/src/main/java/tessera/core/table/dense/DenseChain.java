@@ -88,7 +88,8 @@ final class DenseChain {
   }
 
   private Segment segmentOf(DenseValues values, int length, boolean whole, long[] changes) {
-    PackedSegment segment = new PackedSegment(() -> new Packer(values, length, whole, changes), whole);
+    PackedSegment segment =
+        new PackedSegment(() -> new Packer(values, length, whole, changes), whole);
     latest = segment;
     return new Segment(whole ? Integer.MAX_VALUE : 0, 0, segment, segment::release);
   }

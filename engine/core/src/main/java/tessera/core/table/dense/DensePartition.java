@@ -16,8 +16,8 @@ import tessera.protocol.encoding.Bytes;
 
 /**
  * A partition with a value for each key, in arrays. The pending array holds only this round's
- * updates, and bitmaps with a bit for each element let a quiet round pass over 64 at a time. A table
- * of one round may be {@linkplain DenseValues narrow}.
+ * updates, and bitmaps with a bit for each element let a quiet round pass over 64 at a time. A
+ * table of one round may be {@linkplain DenseValues narrow}.
  */
 public final class DensePartition implements NumberPartition {
   private static final int BATCH = 256;
@@ -572,9 +572,13 @@ public final class DensePartition implements NumberPartition {
     if (onlyKept) {
       long[] present = new long[changed.length];
       Arrays.setAll(present, this::present);
-      return chain.replaceWith(frozen.values(null), elements, changed, present).asSnapshot(table, partition);
+      return chain
+          .replaceWith(frozen.values(null), elements, changed, present)
+          .asSnapshot(table, partition);
     }
-    return chain.replaceWith(frozen.values(null), elements, changed, exceptions).asSnapshot(table, partition);
+    return chain
+        .replaceWith(frozen.values(null), elements, changed, exceptions)
+        .asSnapshot(table, partition);
   }
 
   @Override

@@ -121,7 +121,9 @@ final class DenseVersion {
     stale = true;
   }
 
-  /** The same at once, for a wide one in which only the elements of a bitmap may differ from that. */
+  /**
+   * The same at once, for a wide one in which only the elements of a bitmap may differ from that.
+   */
   void clear(long[] written) {
     long[] values = wide();
     for (int word = 0; word < written.length; word++) {
