@@ -111,6 +111,7 @@ final class BlockReader {
     int degree = degree();
     int first = batch.edges();
     int known = repeating ? (int) repeats[row] : 0;
+    batch.reserve(1, degree);
     batch.extend(source, degree);
     long[] targets = batch.targets;
     System.arraycopy(repeated, 0, targets, first, known);

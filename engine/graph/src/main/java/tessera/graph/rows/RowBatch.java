@@ -127,9 +127,8 @@ public final class RowBatch {
     starts[++rows] = at + count;
   }
 
-  /** Adds edges, whose values are meaningless, to the last row or else to a new one. */
+  /** Counts more edges in the last row, or else in a new one. The caller makes room. */
   void extend(long source, int count) {
-    reserve(1, count);
     int end = edges() + count;
     rows += rows > 0 && sources[rows - 1] == source ? 0 : 1;
     sources[rows - 1] = source;

@@ -101,6 +101,13 @@ public final class RowBlocks {
     return at;
   }
 
+  /** The same without the edges, for a reader that wants neither targets nor weights. */
+  int encodeOutline(RowBatch batch) {
+    buffer(maxBytes(batch.rows));
+    writeHeader(batch.rows, batch.edges(), 0);
+    return writeRows(batch);
+  }
+
   /**
    * Replaces the batch's rows by those of the block that an array begins with.
    *
@@ -113,7 +120,9 @@ public final class RowBlocks {
     int at = readRows(bytes, batch);
     int rows = batch.rows;
     int edges = batch.edges();
-    batch.reserveEdges();
+    if (withTargets || batch.weighted) {
+      batch.reserveEdges();
+    }
     if (withTargets && (flags & REPEATS) != 0) {
       at = read(bytes, at, rows, repeats(rows));
       read(bytes, at, edges - sum(repeats, rows), column(edges));

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SortedMap;
@@ -43,17 +44,20 @@ public final class RowMerger {
    * replace older ones. Returns how many ids to be removed had no row.
    */
   public long merge(List<StoredBlock> blocks, Extent wanted, Task task) throws IOException {
-    Partition partition = new Partition(wanted, task);
+    Partition partition = new Partition(wanted, task, !weighted && Outline.pays(blocks));
     SortedMap<Integer, List<StoredBlock>> levels =
         blocks.stream()
             .sorted(RowMerge.ORDER)
             .collect(
                 Collectors.groupingBy(StoredBlock::precedence, TreeMap::new, Collectors.toList()));
+    long unmatched = 0;
     if (levels.tailMap(1).isEmpty()) {
       partition.addLevel(levels.getOrDefault(0, List.of()));
-      return 0;
+    } else {
+      unmatched = partition.addLevels(levels);
     }
-    return partition.addLevels(levels);
+    partition.outline.ifPresent(Outline::flush);
+    return unmatched;
   }
 
   private final class Partition {
@@ -63,7 +67,10 @@ public final class RowMerger {
     private final RowBatch piece = new RowBatch(weighted);
     private final List<RowMerge> taken = new ArrayList<>();
 
-    Partition(Extent wanted, Task task) {
+    private final Optional<Outline> outline;
+
+    Partition(Extent wanted, Task task, boolean outlined) {
+      outline = outlined ? Optional.of(new Outline(task.output())) : Optional.empty();
       this.wanted = wanted;
       this.task = task;
     }
@@ -81,6 +88,10 @@ public final class RowMerger {
         if (to == from + 1 && wanted.equals(wanted.with(new Extent(first.first(), last)))) {
           task.thread().checkAborted();
           first.addTo(task.output());
+          if (outline.isPresent()) {
+            first.read(codec, /* withTargets= */ false, piece);
+            outline.get().add(piece);
+          }
         } else {
           write(open(mergeUntilOverlapFits(blocks.subList(from, to))), this::store);
         }
@@ -105,6 +116,7 @@ public final class RowMerger {
     private void store(RowBatch block) {
 
       StoredBlock.write(block, 0, codec, task.output());
+      outline.ifPresent(each -> each.add(block));
     }
 
     private RowCursor open(List<StoredBlock> blocks) {

@@ -15,13 +15,26 @@ public final class StoredRows {
   private final boolean weighted;
   private final List<StoredBlock> blocks;
 
+  /** The same rows, perhaps only as their {@link Outline}. */
+  private final List<StoredBlock> outline;
+
   /** Of a result that a {@link RowMerger} wrote. */
   public StoredRows(int partition, Result result, boolean weighted) {
-    this(partition, StoredBlock.of(result.blocks(StoredBlock.SECTION)), weighted);
+    this(
+        partition,
+        StoredBlock.of(result.blocks(StoredBlock.SECTION)),
+        StoredBlock.of(result.blocks(Outline.SECTION)),
+        weighted);
   }
 
   /** Of all blocks of such a result, in order. */
   public StoredRows(int partition, List<StoredBlock> blocks, boolean weighted) {
+    this(partition, blocks, List.of(), weighted);
+  }
+
+  private StoredRows(
+      int partition, List<StoredBlock> blocks, List<StoredBlock> outline, boolean weighted) {
+    this.outline = outline.isEmpty() || weighted ? blocks : outline;
     this.partition = partition;
     this.weighted = weighted;
     this.blocks = blocks;
@@ -55,7 +68,7 @@ public final class StoredRows {
    * @param beforeEach may throw, and the cursor can then go on where it was
    */
   public RowCursor open(boolean withTargets, Runnable beforeEach) {
-    Iterator<StoredBlock> unread = blocks.iterator();
+    Iterator<StoredBlock> unread = (withTargets ? blocks : outline).iterator();
     RowBlocks codec = new RowBlocks();
     RowBatch batch = new RowBatch(weighted);
     return new RowCursor() {

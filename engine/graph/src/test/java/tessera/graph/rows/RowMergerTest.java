@@ -19,6 +19,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.core.input.LocalFiles;
 import tessera.core.spi.LocalDisk;
+import tessera.core.stage.Result;
 import tessera.formats.Storage;
 import tessera.graph.ids.Bits;
 
@@ -79,6 +80,48 @@ class RowMergerTest {
         each.values().forEach(edges -> edges.sort((a, b) -> Long.compare(a.target, b.target)));
       }
       assertThat(found).isEqualTo(expected);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void outlineOfLongRowsHasEverySourceAndItsDegree(int seed, @TempDir Path directory)
+      throws IOException {
+    Random random = new Random(seed);
+    Map<Long, Integer> expected = new TreeMap<>();
+    try (LocalFiles files = new LocalFiles(Storage.localDisk(directory))) {
+      WrittenRows tasks = new WrittenRows(files);
+      RowLimits limits = new RowLimits(1 << 14, 1);
+      List<StoredBlock> blocks =
+          tasks.of(
+              task -> {
+                RowWriter writer = new RowOutput(limits, false, false, 1).writer(task);
+                for (int row = 0; row < 1000 * (1 + seed); row++) {
+                  // Blocks of the first half overlap, and the others are shared as they are.
+                  long source = row < 500 * (1 + seed) ? random.nextInt(row + 1) : row;
+                  long[] targets = random.longs(row == 7 ? 3000 : 1 + random.nextInt(50)).toArray();
+                  long[] sources = new long[targets.length];
+                  Arrays.fill(sources, source);
+                  writer.addEdges(sources, targets, new double[0], targets.length);
+                  expected.merge(source, targets.length, Integer::sum);
+                }
+                writer.finish();
+              });
+      Result merged =
+          tasks.resultOf(task -> new RowMerger(limits, false).merge(blocks, Extent.ALL, task));
+
+      Map<Long, Integer> found = new TreeMap<>();
+      int batches = 0;
+      for (RowCursor rows = new StoredRows(0, merged, false).open(false, () -> {});
+          rows.next();
+          batches++) {
+        RowBatch batch = rows.batch();
+        for (int row = 0; row < batch.rows; row++) {
+          found.merge(batch.sources[row], batch.starts[row + 1] - batch.starts[row], Integer::sum);
+        }
+      }
+      assertThat(found).isEqualTo(expected);
+      assertThat(batches).isLessThanOrEqualTo(2);
     }
   }
 

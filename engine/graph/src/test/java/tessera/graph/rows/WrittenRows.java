@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import tessera.core.input.LocalFiles;
+import tessera.core.stage.Result;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
@@ -28,6 +29,10 @@ public final class WrittenRows {
 
   /** Returns the blocks of rows in its result. */
   public List<StoredBlock> of(Body body) {
+    return StoredBlock.of(resultOf(body).blocks(StoredBlock.SECTION));
+  }
+
+  Result resultOf(Body body) {
     String kind = "task " + count++;
     runner.define(
         kind,
@@ -38,7 +43,6 @@ public final class WrittenRows {
             });
     Stage stage = Stage.of(kind, new byte[0], 1);
     stages.require(stage);
-    return StoredBlock.of(
-        runner.result(stage.identity(), 0).orElseThrow().blocks(StoredBlock.SECTION));
+    return runner.result(stage.identity(), 0).orElseThrow();
   }
 }
