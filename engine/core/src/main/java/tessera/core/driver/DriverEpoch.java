@@ -473,6 +473,11 @@ public final class DriverEpoch {
       }
 
       @Override
+      public void delayed(long nanos) {
+        leader.tell(new DriverMessage.LoadDelayed(nanos));
+      }
+
+      @Override
       public void progressed(long parts) {
         leader.tell(new DriverMessage.LoadProgressed(parts));
       }

@@ -239,6 +239,9 @@ public final class DriverMessage {
   /** So many more parts of the load are done, or were found to be. */
   public record LoadProgressed(long parts) implements ToLeader {}
 
+  /** See {@link Steps#delayed}. */
+  public record LoadDelayed(long nanos) implements ToLeader {}
+
   /** The load begins a section, whose parts are those of no other input. */
   public record LoadReached(Steps.Section section) implements ToLeader {}
 

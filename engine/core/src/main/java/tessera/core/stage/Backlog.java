@@ -1,19 +1,21 @@
 package tessera.core.stage;
 
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.step.TaskThread;
@@ -33,6 +35,9 @@ import tessera.protocol.Wire;
  * <p>A thief asks its victims how many tasks each has left, and takes one from the victim with the
  * most. A worker runs its tasks from the middle outwards, and a thief takes from the end nearest to
  * its own, so each worker's tasks stay adjacent. Only the victim removes a task from its backlog.
+ *
+ * <p>A task is claimed, stolen or backed up only by a worker that knows where all its inputs are.
+ * The earliest stage goes first, since later ones may wait for it.
  *
  * <p>Only a run that has finished cancels another, so every task has a result when the step ends.
  * If both runs finish, the driver takes one. If a worker dies, the epoch ends, and the next finds
@@ -70,6 +75,16 @@ final class Backlog {
   private static final long MIN_PAUSE_NANOS = 1_000_000;
   private static final long MAX_PAUSE_NANOS = 100_000_000;
 
+  /** How a task's result comes about. */
+  sealed interface Origin {}
+
+  record Computed() implements Origin {}
+
+  record Copied(int holder) implements Origin {}
+
+  /** It is read from the job's store, where the names of the table's files have a prefix. */
+  record Stored(String prefix, StoreCommand.Name name) implements Origin {}
+
   /**
    * A task to run.
    *
@@ -77,7 +92,6 @@ final class Backlog {
    * @param inputs for each input, the tasks that it reads, if not all
    * @param pinned whether only the worker that is given it may run it
    * @param begun whether the worker that is given it began it in an earlier epoch
-   * @param original the worker to copy its result from, or {@link Stages#NOBODY}
    */
   record Entry(
       int part,
@@ -87,7 +101,12 @@ final class Backlog {
       List<Optional<int[]>> inputs,
       boolean pinned,
       boolean begun,
-      int original) {}
+      Origin origin) {
+    /** One that only brings its result to the worker that is given it. */
+    static Entry fetching(int part, int task, Origin origin) {
+      return new Entry(part, task, 1, new byte[0], List.of(), true, false, origin);
+    }
+  }
 
   /** What the tasks of a stage that have finished on this worker took, in all epochs. */
   static final class Pace {
@@ -124,6 +143,7 @@ final class Backlog {
     private int twin;
 
     private volatile boolean cancelled;
+    private boolean failed;
 
     private Run(Entry entry, long startNanos, int twin) {
       this.entry = entry;
@@ -134,12 +154,17 @@ final class Backlog {
     boolean isCancelled() {
       return cancelled;
     }
+
+    /** It has ended without a result. */
+    void giveUp() {
+      failed = true;
+    }
   }
 
   private final int worker;
   private final int workers;
   private final Share share;
-  private final Deque<Unclaimed> unclaimed;
+  private final List<Unclaimed> unclaimed;
   private final List<Run> running = new ArrayList<>();
   private final Set<Entry> foreseen = new HashSet<>();
 
@@ -149,19 +174,21 @@ final class Backlog {
   /** By part. */
   private final List<Pace> paces;
 
-  private final boolean warm;
+  private final List<Boolean> warm;
   private LongSupplier clock = () -> 0;
   private int stolen;
   private int sparesClaimed;
-  private volatile boolean victimsAreEmpty;
+
+  /** By part, the tasks of which the victims were found to have none left. */
+  private volatile List<Boolean> exhausted = List.of();
 
   Backlog(int worker, int workers, List<Pace> paces, byte[] share) {
     this.worker = worker;
     this.workers = workers;
     this.share = Wire.decode(Share.class, share);
-    unclaimed = new ArrayDeque<>(this.share.tasks);
+    unclaimed = new ArrayList<>(this.share.tasks);
     this.paces = paces;
-    warm = paces.stream().anyMatch(each -> each.cost > 0);
+    warm = paces.stream().map(each -> each.cost > 0).toList();
   }
 
   /** In the driver: what to tell each worker, given an offer for each entry. */
@@ -192,7 +219,7 @@ final class Backlog {
     for (int worker = 0; worker < workers; worker++) {
       Share share =
           new Share(
-              inRunningOrder(own.get(worker)),
+              byPart(own.get(worker)),
               withMost(stealable.get(worker)),
               backsUp,
               spares.get(worker));
@@ -201,10 +228,14 @@ final class Backlog {
     return shares;
   }
 
-  /** The next of this worker's own tasks, or else one that it can steal. */
-  Optional<Run> claim(TaskThread thread) {
-    Optional<Run> own = claimOwn(thread);
-    return own.isPresent() || isSlow() ? own : steal(thread);
+  /**
+   * The next of this worker's own tasks that is ready, or else one that it can steal.
+   *
+   * @param whole by part, whether any of its tasks could run here
+   */
+  Optional<Run> claim(Predicate<Entry> ready, List<Boolean> whole, TaskThread thread) {
+    Optional<Run> own = claimOwn(entry -> whole.get(entry.part) || ready.test(entry), thread);
+    return own.isPresent() || isSlow() ? own : steal(whole, thread);
   }
 
   boolean copiesFirst() {
@@ -228,13 +259,15 @@ final class Backlog {
     return Optional.empty();
   }
 
-  /** Waits for a neighbour's task to become overdue. Empty once none can. */
-  Optional<Run> backUp(TaskThread thread) {
-    List<Double> paces = paces();
+  /** Waits for a neighbour's task to become overdue. Empty once none can, or it is to stop. */
+  Optional<Run> backUp(List<Boolean> whole, BooleanSupplier stop, TaskThread thread) {
+    List<Double> known = paces();
+    List<Double> paces =
+        IntStream.range(0, known.size()).mapToObj(i -> whole.get(i) ? known.get(i) : 0).toList();
     int[] watched =
         share.backsUp && paces.stream().anyMatch(pace -> pace > 0) ? near(WATCHED) : new int[0];
     long sinceNanos = thread.nowNanos();
-    while (true) {
+    while (!stop.getAsBoolean()) {
       List<Reply> replies = askAll(watched, new Request.BackUp(worker, false, paces, warm), thread);
       IntStream.Builder busy = IntStream.builder();
       for (int i = 0; i < watched.length; i++) {
@@ -255,6 +288,7 @@ final class Backlog {
       long pause = (thread.nowNanos() - sinceNanos) / PAUSES_PER_WAIT;
       thread.sleep(Duration.ofNanos(Math.clamp(pause, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS)));
     }
+    return Optional.empty();
   }
 
   /** A run has finished, or has given up because it was cancelled. */
@@ -262,8 +296,9 @@ final class Backlog {
     int twin;
     synchronized (this) {
       running.remove(run);
-      twin = run.cancelled ? Stages.NOBODY : run.twin;
-      if (!run.cancelled && !run.entry.begun) {
+      boolean finished = !run.cancelled && !run.failed;
+      twin = finished ? run.twin : Stages.NOBODY;
+      if (finished && !run.entry.begun && run.entry.origin instanceof Computed) {
         paces.get(run.entry.part).nanos += thread.nowNanos() - run.startNanos;
         paces.get(run.entry.part).cost += run.entry.cost;
       }
@@ -271,6 +306,17 @@ final class Backlog {
     if (twin != Stages.NOBODY) {
       ask(twin, new Request.Cancel(run.entry.part, run.entry.task), thread);
     }
+  }
+
+  /**
+   * Before any is claimed. A task that must wait for its inputs goes as soon as it has them, or it
+   * would end last.
+   */
+  synchronized void hurry(Predicate<Entry> ready) {
+    unclaimed.sort(
+        Comparator.comparingInt((Unclaimed each) -> each.entry.part)
+            .thenComparing(each -> !each.entry.begun)
+            .thenComparing(each -> ready.test(each.entry)));
   }
 
   /** This worker's own tasks of a stage, in the order of running. */
@@ -292,7 +338,10 @@ final class Backlog {
     Optional<Unclaimed> nearest =
         unclaimed.stream()
             .filter(each -> Arrays.binarySearch(each.thieves, request.thief()) >= 0)
-            .min(Comparator.comparingInt(each -> Math.abs(each.entry.task - request.nearTask())));
+            .filter(each -> request.ready().get(each.entry.part))
+            .min(
+                Comparator.comparingInt((Unclaimed each) -> each.entry.part)
+                    .thenComparingInt(each -> Math.abs(each.entry.task - request.nearTask())));
     // Whoever has the most left is the furthest behind, even if few of those can be stolen.
     int count = unclaimed.size();
     Optional<Unclaimed> taken = nearest.filter(_ -> request.take());
@@ -324,7 +373,7 @@ final class Backlog {
     boolean cold = paces.get(run.entry.part).cost == 0 && !run.entry.begun;
     double elapsed = (double) (clock.getAsLong() - run.startNanos);
     double left = paces().get(run.entry.part) * run.entry.cost - elapsed;
-    return (cold && request.warm())
+    return (cold && request.warm().get(run.entry.part))
         || Math.max(elapsed, left) > MIN_OVERDUE_NANOS + OVERDUE_FACTOR * pace * run.entry.cost;
   }
 
@@ -343,9 +392,15 @@ final class Backlog {
     return stolen > share.tasks.size() / 4;
   }
 
-  private synchronized Optional<Run> claimOwn(TaskThread thread) {
-    return Optional.ofNullable(unclaimed.poll())
-        .map(next -> start(next.entry, Stages.NOBODY, thread));
+  private synchronized Optional<Run> claimOwn(Predicate<Entry> ready, TaskThread thread) {
+    for (Iterator<Unclaimed> all = unclaimed.iterator(); all.hasNext(); ) {
+      Entry next = all.next().entry;
+      if (ready.test(next)) {
+        all.remove();
+        return Optional.of(start(next, Stages.NOBODY, thread));
+      }
+    }
+    return Optional.empty();
   }
 
   private synchronized Run start(Entry entry, int twin, TaskThread thread) {
@@ -356,22 +411,24 @@ final class Backlog {
     return run;
   }
 
-  private Optional<Run> steal(TaskThread thread) {
+  private Optional<Run> steal(List<Boolean> whole, TaskThread thread) {
     int near = share.tasks.isEmpty() ? 0 : share.tasks.getFirst().entry.task;
-    while (!victimsAreEmpty) {
-      List<Reply> replies = askAll(share.victims, new Request.Steal(worker, false, near), thread);
+    while (!exhausted.equals(whole)) {
+      List<Reply> replies =
+          askAll(share.victims, new Request.Steal(worker, false, near, whole), thread);
       Optional<Integer> best =
           IntStream.range(0, replies.size())
               .filter(i -> replies.get(i).offers)
               .boxed()
               .max(Comparator.comparingInt(i -> replies.get(i).count));
       if (best.isEmpty()) {
-        victimsAreEmpty = true;
+        exhausted = whole;
         break;
       }
       // Another thief may have been quicker.
       Optional<Entry> taken =
-          ask(share.victims[best.get()], new Request.Steal(worker, true, near), thread).taken;
+          ask(share.victims[best.get()], new Request.Steal(worker, true, near, whole), thread)
+              .taken;
       if (taken.isPresent()) {
         return Optional.of(start(taken.get(), Stages.NOBODY, thread));
       }
@@ -402,6 +459,15 @@ final class Backlog {
 
   private static byte[] encode(Reply reply) {
     return Wire.encode(Reply.class, reply);
+  }
+
+  private static List<Unclaimed> byPart(List<Unclaimed> tasks) {
+    return tasks.stream()
+        .collect(Collectors.groupingBy(each -> each.entry.part, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .flatMap(part -> inRunningOrder(part).stream())
+        .toList();
   }
 
   /** Tasks that are a few percent larger go first, so that a worker's threads end together. */

@@ -21,6 +21,8 @@ import tessera.protocol.Wire;
  *
  * <p>Each task that ends here starts a <em>sweep</em>, unless one is running or was very recent. It
  * asks every worker which results it has, and fetches this worker's cells of those that are new.
+ * The step that reads the cells begins with one more. Its tasks then seldom ask anyone, so they
+ * outlive an epoch, and need not wait for lost results to be made again.
  */
 final class Collector {
   /** A slow worker will have its cells stolen, and a crowded range must not fill a disk. */
@@ -75,12 +77,19 @@ final class Collector {
     long own = ownBytes.addAndGet(writtenBytes);
     boolean worthwhile =
         own - ownBytesAtSweep >= (placement.workers() - FEW_WORKERS) * MIN_ANSWER_BYTES;
-    if (worthwhile && !stopped && inbox.beginFilling()) {
-      ownBytesAtSweep = own;
+    if (worthwhile) {
+      sweep(thread);
+    }
+  }
+
+  /** Begins a sweep, unless one is running. */
+  void sweep(TaskThread thread) throws IOException {
+    if (!stopped && inbox.beginFilling()) {
+      ownBytesAtSweep = ownBytes.get();
       thread.inBackground(
           inbox::endFilling,
           () -> {
-            while (hasRoom() && sweep(thread) && !stopped) {
+            while (hasRoom() && fetchNew(thread) && !stopped) {
               thread.checkAborted();
             }
           });
@@ -101,7 +110,7 @@ final class Collector {
   }
 
   /** Returns whether it has left results that it knows of. */
-  private boolean sweep(TaskThread thread) {
+  private boolean fetchNew(TaskThread thread) {
     byte[] question = new Request.Finished(stage).encode();
     Map<Integer, CompletableFuture<byte[]>> answers = new TreeMap<>();
     for (int holder = 0; holder < placement.workers(); holder++) {

@@ -21,8 +21,8 @@ sealed interface Command {
 
   /**
    * Run the tasks of your {@link Backlog.Share}, help others, and report the new results, with
-   * those of their summaries that are shorter than {@code summaryBytes}. Remember the {@link
-   * Spares#losses}.
+   * those of the last part's summaries that are shorter than {@code summaryBytes}. Remember the
+   * {@link Spares#losses}.
    */
   record Run(List<Part> parts, int summaryBytes, int losses) implements Command {}
 
@@ -36,7 +36,7 @@ sealed interface Command {
   record OfStore(String prefix) implements Command {}
 
   /**
-   * One of the stages that run in a step.
+   * One of the stages that run in a step. It comes after those that it reads.
    *
    * @param cells each worker's, if the stage is forwarding
    * @param storing where the results go that its tasks compute, besides their workers
@@ -54,7 +54,8 @@ sealed interface Command {
   record Storing(String prefix, boolean always) {}
 
   /**
-   * Where a stage's results are: a worker for each task, or {@link Stages#NOBODY}.
+   * Where a stage's results are: for each task a worker, {@link Sources#AWAITED} or {@link
+   * Stages#NOBODY}.
    *
    * @param digests those of the results, if any worker has an {@link Inbox} for the stage
    */
@@ -72,22 +73,24 @@ sealed interface Command {
   /** A task that a worker has been running since an earlier epoch. */
   record Begun(long stage, int task, int worker) {}
 
-  /** What some workers report on any command. */
+  /**
+   * What some workers report on any command.
+   *
+   * @param delayNanos the least by which awaited results have held any of their tasks up
+   */
   record Report(
       List<Holding> holdings,
       List<Decision> decisions,
       List<Summary> summaries,
       List<Begun> begun,
       List<Claim> claims,
-      List<Spares.Memory> memories) {
-    static final Report EMPTY = of(List.of());
+      List<Spares.Memory> memories,
+      long delayNanos) {
+    static final Report EMPTY = of(List.of(), List.of(), 0);
 
-    static Report of(List<Holding> holdings) {
-      return of(holdings, List.of());
-    }
-
-    static Report of(List<Holding> holdings, List<Summary> summaries) {
-      return new Report(holdings, List.of(), summaries, List.of(), List.of(), List.of());
+    static Report of(List<Holding> holdings, List<Summary> summaries, long delayNanos) {
+      return new Report(
+          holdings, List.of(), summaries, List.of(), List.of(), List.of(), delayNanos);
     }
 
     Report with(Report other) {
@@ -104,7 +107,8 @@ sealed interface Command {
           both(summaries, other.summaries),
           both(begun, other.begun),
           both(claims, other.claims),
-          both(memories, other.memories));
+          both(memories, other.memories),
+          Math.min(delayNanos, other.delayNanos));
     }
 
     private static <T> List<T> both(List<T> one, List<T> other) {

@@ -87,13 +87,20 @@ final class Holdings {
         .toArray();
   }
 
-  /** What the readers of a stage's results are told. */
-  Command.Source source(Stage stage) {
-    long[] digests =
-        IntStream.range(0, cellOwners.exist(stage) ? stage.tasks() : 0)
-            .mapToLong(task -> of(stage, task).map(Holding::digest).orElse(0L))
-            .toArray();
-    return new Command.Source(stage.identity(), holders(stage), digests);
+  /** What the readers of a stage's results are told, if some of those are awaited. */
+  Command.Source source(Stage stage, BitSet awaited) {
+    boolean compared = cellOwners.exist(stage) && (awaited.isEmpty() || stage.digests.isPresent());
+    long[] digests = new long[compared ? stage.tasks() : 0];
+    Arrays.setAll(
+        digests,
+        task ->
+            stage
+                .digests
+                .map(expected -> expected.applyAsLong(task))
+                .orElseGet(() -> of(stage, task).map(Holding::digest).orElse(0L)));
+    int[] holders = holders(stage);
+    awaited.stream().forEach(task -> holders[task] = Sources.AWAITED);
+    return new Command.Source(stage.identity(), holders, digests);
   }
 
   /** For how long one thread has computed the results that are held of these stages. */

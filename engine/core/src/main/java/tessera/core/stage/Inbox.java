@@ -5,6 +5,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -24,7 +25,8 @@ import tessera.core.input.LocalFile;
  *                                         lent --the task gives up--&gt; may be borrowed again
  * </pre>
  *
- * Nothing is added once a cell has been lent, and nothing is lent while blocks are being added.
+ * Blocks may arrive while cells are lent. A borrower sees all that a result has in its cell, or
+ * none.
  */
 final class Inbox {
   /** An open file takes descriptors and a buffer, so beyond this, adjacent cells share one. */
@@ -76,6 +78,8 @@ final class Inbox {
   final Cells cells;
   private final List<LocalFile> files;
 
+  private final BitSet deleted = new BitSet();
+
   // By a cell's place among this inbox's.
   private final List<List<Block>> blocks;
   private final BitSet lent = new BitSet();
@@ -86,7 +90,6 @@ final class Inbox {
 
   private long bytes;
   private boolean filling;
-  private boolean sealed;
   private boolean closed;
 
   Inbox(Cells cells, Supplier<LocalFile> newFile) {
@@ -95,9 +98,12 @@ final class Inbox {
     blocks = Stream.<List<Block>>generate(ArrayList::new).limit(cells.count()).toList();
   }
 
-  /** Says whether the caller may now fill it, until it calls {@link #endFilling}. */
+  /**
+   * Says whether the caller may now fill it, until it calls {@link #endFilling}. It may not once a
+   * cell is gone, and perhaps its file.
+   */
   synchronized boolean beginFilling() {
-    if (filling || sealed) {
+    if (filling || closed || !gone.isEmpty()) {
       return false;
     }
     filling = true;
@@ -106,9 +112,7 @@ final class Inbox {
 
   synchronized void endFilling() {
     filling = false;
-    if (closed) {
-      close();
-    }
+    closeUnusedFiles();
   }
 
   /** Where a block with this key is to be appended. */
@@ -120,7 +124,10 @@ final class Inbox {
   synchronized void add(Map<Integer, Long> digestsByTask, List<Block> arrived) {
     digests.putAll(digestsByTask);
     for (Block block : arrived) {
-      blocks.get(Block.cellOf(block.first()) - cells.first).add(block);
+      int place = Block.cellOf(block.first()) - cells.first;
+      if (!gone.get(place)) {
+        blocks.get(place).add(block);
+      }
       bytes += block.bytes().length();
     }
   }
@@ -134,34 +141,48 @@ final class Inbox {
     return bytes;
   }
 
+  /** Whether a borrower would now find all of these results in a cell: see {@link Loan#take}. */
+  synchronized boolean canLend(int cell, BitSet wanted, long[] counting) {
+    return isFree(cell - cells.first)
+        && wanted.stream().allMatch(task -> Objects.equals(digests.get(task), counting[task]));
+  }
+
   synchronized Optional<Loan> borrow(int cell) {
     int place = cell - cells.first;
-    if (filling || place < 0 || place >= cells.count() || lent.get(place) || gone.get(place)) {
+    if (!isFree(place)) {
       return Optional.empty();
     }
-    sealed = true;
     lent.set(place);
     return Optional.of(new Loan(place));
   }
 
   /** What is in use goes as soon as that use ends. */
   synchronized void close() {
-    sealed = true;
     closed = true;
-    for (int place = 0; place < cells.count() && !filling; place++) {
-      if (!lent.get(place)) {
-        discard(place);
-      }
-    }
+    IntStream.range(0, cells.count()).filter(this::isFree).forEach(this::discard);
+  }
+
+  private boolean isFree(int place) {
+    return place >= 0 && place < cells.count() && !lent.get(place) && !gone.get(place);
   }
 
   private void discard(int place) {
     gone.set(place);
     blocks.get(place).clear();
-    int file = fileOf(place);
-    if (IntStream.range(0, cells.count())
-        .allMatch(each -> fileOf(each) != file || gone.get(each))) {
-      files.get(file).close();
+    closeUnusedFiles();
+  }
+
+  /** A sweep may append to any file. */
+  private void closeUnusedFiles() {
+    BitSet used = new BitSet();
+    IntStream.range(0, cells.count())
+        .filter(place -> filling || !gone.get(place))
+        .forEach(place -> used.set(fileOf(place)));
+    for (int file = 0; file < files.size(); file++) {
+      if (!used.get(file) && !deleted.get(file)) {
+        deleted.set(file);
+        files.get(file).close();
+      }
     }
   }
 

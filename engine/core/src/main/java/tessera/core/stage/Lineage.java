@@ -19,15 +19,30 @@ import tessera.protocol.Placement;
 
 /**
  * The tasks that must run so that some results exist: those whose results are missing, and in turn
- * those whose missing results they read. They run in <em>waves</em>, each a step with all the
- * stages whose inputs are there. The work here grows with the tasks and the inputs that they list.
+ * those whose missing results they read. All run in one step, where each begins when its own inputs
+ * are there. The work here grows with the tasks and the inputs that they list.
  */
 final class Lineage {
   /** Tasks may prefer a worker until it has so much more than its share. Thieves do the rest. */
   private static final double MAX_EXCESS = 0.3;
 
-  /** What to tell the workers, and the user. */
-  record Wave(List<Command.Part> parts, Map<Integer, byte[]> shares, String activity) {}
+  /**
+   * What to tell the workers, and the user.
+   *
+   * @param ends the stages that no other part reads
+   * @param results those that the step is to make
+   */
+  record Plan(
+      List<Command.Part> parts,
+      Map<Integer, byte[]> shares,
+      String activity,
+      List<Long> ends,
+      Set<Key> results) {}
+
+  record Key(long stage, int task) {}
+
+  /** A file in the store that stands in for a missing result, and who is to read it. */
+  private record Download(StoreCommand.Name file, int worker) {}
 
   /** The tasks of one stage that must run, or have their results copied. */
   private static final class Missing {
@@ -38,8 +53,8 @@ final class Lineage {
     /** Those whose results exist, but not their side results. */
     final BitSet repeated = new BitSet();
 
-    /** The stages that must run first. */
-    final Set<Long> awaited = new HashSet<>();
+    /** The stages that it waits for. */
+    final Set<Long> earlier = new HashSet<>();
 
     Missing(Stage stage) {
       this.stage = stage;
@@ -53,8 +68,14 @@ final class Lineage {
   private final StoredResults stored;
   private final Spares spares;
 
-  /** The files in the store that stand in for missing results, and who is to read each. */
-  private final Map<StoreCommand.Name, Integer> downloads = new LinkedHashMap<>();
+  private final Map<Long, Stage> downloaded = new LinkedHashMap<>();
+  private final Map<Key, Download> downloads = new LinkedHashMap<>();
+
+  /** By stage, the missing results that some task reads. */
+  private final Map<Long, BitSet> awaited = new HashMap<>();
+
+  /** Who is offered each task that has been dealt. */
+  private final Map<Key, Integer> offered = new HashMap<>();
 
   Lineage(Holdings holdings, StoredResults stored, Spares spares, Placement placement) {
     this.spares = spares;
@@ -63,13 +84,11 @@ final class Lineage {
     this.placement = placement;
   }
 
-  /** Asks for results on any worker, and says whether some are missing. */
+  /** Asks for results on any worker, and says whether some must be computed. */
   boolean want(Stage stage, IntStream tasks) {
-    int[] lost =
-        tasks
-            .filter(task -> holdings.of(stage, task).isEmpty())
-            .filter(task -> !download(stage, task, downloads.size() % placement.workers()))
-            .toArray();
+    int[] absent = tasks.filter(task -> holdings.of(stage, task).isEmpty()).toArray();
+    Arrays.stream(absent).forEach(awaitedOf(stage)::set);
+    int[] lost = Arrays.stream(absent).filter(task -> !download(stage, task)).toArray();
     if (lost.length == 0) {
       return false;
     }
@@ -81,7 +100,7 @@ final class Lineage {
     Arrays.stream(added).forEach(own.tasks::set);
     for (Stage.Input input : added.length == 0 ? List.<Stage.Input>of() : stage.inputs) {
       if (want(input.stage(), readBy(added, input))) {
-        own.awaited.add(missingOf(input.stage()).stage.identity());
+        own.earlier.add(missingOf(input.stage()).stage.identity());
       }
     }
     return true;
@@ -109,42 +128,48 @@ final class Lineage {
   void alsoDownload(Stage stage) {
     for (int task = 0; task < stage.tasks() && !downloads.isEmpty(); task++) {
       if (holdings.of(stage, task).isEmpty()) {
-        download(stage, task, downloads.size() % placement.workers());
+        download(stage, task);
       }
     }
   }
 
+  /** From the last worker backwards, since the first get any odd tasks. */
+  private boolean download(Stage stage, int task) {
+    return download(stage, task, Math.floorMod(-1 - downloads.size(), placement.workers()));
+  }
+
   private boolean download(Stage stage, int task, int worker) {
     Optional<StoreCommand.Name> file = stored.find(stage, task);
-    file.ifPresent(found -> downloads.putIfAbsent(found, worker));
+    if (file.isPresent()) {
+      downloaded.putIfAbsent(stage.identity(), stage);
+      downloads.putIfAbsent(new Key(stage.identity(), task), new Download(file.get(), worker));
+    }
     return file.isPresent();
   }
 
-  /**
-   * By worker. Some may fail, so if there are any, the waves must be worked out anew after them.
-   */
-  Map<Integer, List<StoreCommand.Name>> downloads() {
-    Map<Integer, List<StoreCommand.Name>> byWorker = new TreeMap<>();
-    downloads.forEach(
-        (file, worker) -> byWorker.computeIfAbsent(worker, _ -> new ArrayList<>()).add(file));
-    return byWorker;
-  }
-
-  /** The next wave, once the holdings have the results of the last. */
-  Optional<Wave> next() {
-    List<Missing> ready =
-        missing.values().stream()
-            .filter(each -> each.awaited.stream().noneMatch(missing::containsKey))
-            .toList();
-    if (ready.isEmpty()) {
+  /** The step that makes all that was asked for, if anything is missing. Call it once. */
+  Optional<Plan> plan() {
+    if (missing.isEmpty() && downloads.isEmpty()) {
       return Optional.empty();
     }
     List<Command.Part> parts = new ArrayList<>();
     List<Backlog.Entry> entries = new ArrayList<>();
     List<Stage.Offer> offers = new ArrayList<>();
-    for (Missing each : ready) {
+    for (Stage stage : downloaded.values()) {
+      downloads.forEach(
+          (key, download) -> {
+            if (key.stage == stage.identity()) {
+              var origin = new Backlog.Stored(stored.prefix().orElseThrow(), download.file);
+              entries.add(Backlog.Entry.fetching(parts.size(), key.task, origin));
+              offers.add(new Stage.Offer(download.worker, new int[0], false));
+              offered.put(key, download.worker);
+              stored.tried(download.file);
+            }
+          });
+      parts.add(part(stage, List.of(), List.of()));
+    }
+    for (Missing each : inputsFirst()) {
       Stage stage = each.stage;
-      missing.remove(stage.identity());
       Map<Integer, Integer> given = new HashMap<>(holdings.begun(stage));
       given.putAll(each.pinnedTo);
       int[] free = each.tasks.stream().filter(task -> !given.containsKey(task)).toArray();
@@ -153,26 +178,72 @@ final class Lineage {
         Integer worker = given.get(task);
         entries.add(entry(parts.size(), each, task));
         offers.add(worker == null ? dealt.next() : new Stage.Offer(worker, new int[0], false));
+        offered.put(new Key(stage.identity(), task), offers.getLast().worker());
       }
       List<Command.Source> inputs =
-          stage.inputs.stream().map(input -> holdings.source(input.stage())).toList();
-      List<Inbox.Cells> cells = holdings.cellOwners.assign(stage, placement);
-      parts.add(
-          new Command.Part(
-              stage.identity(),
-              stage.kind,
-              stage.command,
-              stage.shared,
-              inputs,
-              cells,
-              stored.storingOf(stage)));
+          stage.inputs.stream()
+              .map(input -> holdings.source(input.stage(), awaitedOf(input.stage())))
+              .toList();
+      parts.add(part(stage, inputs, holdings.cellOwners.assign(stage, placement)));
     }
-    boolean copies = entries.stream().allMatch(each -> each.original() != Stages.NOBODY);
-    String activity = copies ? "copying" : parts.getFirst().kind();
-    List<Spares.Order> orders =
-        spares.plan(offers.stream().map(Stage.Offer::worker).collect(Collectors.toSet()));
+    List<Spares.Order> orders = spares.plan(busy(parts, entries, offers));
     return Optional.of(
-        new Wave(parts, Backlog.shares(entries, offers, orders, placement), activity));
+        new Plan(
+            parts,
+            Backlog.shares(entries, offers, orders, placement),
+            activityOf(parts, entries),
+            ends(parts),
+            offered.keySet()));
+  }
+
+  private Command.Part part(Stage stage, List<Command.Source> inputs, List<Inbox.Cells> cells) {
+    return new Command.Part(
+        stage.identity(),
+        stage.kind,
+        stage.command,
+        stage.shared,
+        inputs,
+        cells,
+        stored.storingOf(stage));
+  }
+
+  private List<Missing> inputsFirst() {
+    Map<Long, Missing> ordered = new LinkedHashMap<>();
+    while (ordered.size() < missing.size()) {
+      missing.values().stream()
+          .filter(each -> ordered.keySet().containsAll(each.earlier))
+          .toList()
+          .forEach(each -> ordered.putIfAbsent(each.stage.identity(), each));
+    }
+    return List.copyOf(ordered.values());
+  }
+
+  /** The workers that have tasks of stages that wait for nothing. */
+  private static Set<Integer> busy(
+      List<Command.Part> parts, List<Backlog.Entry> entries, List<Stage.Offer> offers) {
+    List<Boolean> whole = new Sources(parts).whole();
+    return IntStream.range(0, entries.size())
+        .filter(i -> whole.get(entries.get(i).part()))
+        .mapToObj(i -> offers.get(i).worker())
+        .collect(Collectors.toSet());
+  }
+
+  private static String activityOf(List<Command.Part> parts, List<Backlog.Entry> entries) {
+    if (entries.stream().anyMatch(each -> each.origin() instanceof Backlog.Computed)) {
+      return parts.getLast().kind();
+    }
+    return entries.getLast().origin() instanceof Backlog.Stored
+        ? "reading from the store"
+        : "copying";
+  }
+
+  /** The stages that are only read from the store count if nothing else runs. */
+  private List<Long> ends(List<Command.Part> parts) {
+    return missing.isEmpty()
+        ? parts.stream().map(Command.Part::stage).toList()
+        : missing.keySet().stream()
+            .filter(end -> missing.values().stream().noneMatch(it -> it.earlier.contains(end)))
+            .toList();
   }
 
   /** Who is offered each of some ascending tasks. */
@@ -195,30 +266,32 @@ final class Lineage {
     // A repeat ends with its epoch, or the next would take the old result for a sign of its
     // success.
     boolean pinned = repeated || wanted.pinnedTo.containsKey(task);
-    long cost = Math.max(1, stage.costs.applyAsLong(task));
     Optional<Holding> original =
         holdings.of(stage, task).filter(_ -> stage.canBeCopied && !repeated);
     if (original.isPresent()) {
-      return new Backlog.Entry(
-          part, task, cost, new byte[0], List.of(), true, false, original.get().worker());
+      return Backlog.Entry.fetching(part, task, new Backlog.Copied(original.get().worker()));
     }
     List<Optional<int[]>> inputs =
         stage.inputs.stream().map(input -> input.listed().map(each -> each.apply(task))).toList();
     return new Backlog.Entry(
         part,
         task,
-        cost,
+        Math.max(1, stage.costs.applyAsLong(task)),
         stage.arguments.apply(task),
         inputs,
         pinned,
         holdings.begun(stage).containsKey(task),
-        Stages.NOBODY);
+        new Backlog.Computed());
   }
 
   private Optional<Integer> holderOfListedInput(Stage stage, int task) {
     for (Stage.Input input : stage.inputs) {
       for (int read : input.listed().map(each -> each.apply(task)).orElse(new int[0])) {
-        return holdings.of(input.stage(), read).map(Holding::worker);
+        Key key = new Key(input.stage().sideOf.orElse(input.stage()).identity(), read);
+        return holdings
+            .of(input.stage(), read)
+            .map(Holding::worker)
+            .or(() -> Optional.ofNullable(offered.get(key)));
       }
     }
     return Optional.empty();
@@ -270,6 +343,10 @@ final class Lineage {
       }
     }
     return workers;
+  }
+
+  private BitSet awaitedOf(Stage stage) {
+    return awaited.computeIfAbsent(stage.identity(), _ -> new BitSet());
   }
 
   private Missing missingOf(Stage stage) {

@@ -1,6 +1,7 @@
 package tessera.core.stage;
 
 import java.util.List;
+import java.util.Map;
 import tessera.protocol.Wire;
 
 /** What workers ask each other while tasks run. */
@@ -33,16 +34,27 @@ sealed interface Request {
   /** Say which results you have of a stage, as a {@link Collector.Listing}. */
   record Finished(long stage) implements Request {}
 
-  /** Give the thief the unclaimed task nearest to this one, or only say how many there are. */
-  record Steal(int thief, boolean take, int nearTask) implements Request {}
+  /**
+   * The holder has made these awaited results: their tasks, by stage. If {@code failed}, some other
+   * will not come. See {@link Sources}.
+   */
+  record Made(int holder, Map<Long, int[]> tasks, boolean failed) implements Request {}
+
+  /**
+   * Give the thief the unclaimed task nearest to this one, or only say how many there are.
+   *
+   * @param ready for each stage of the step, whether the thief can run its tasks
+   */
+  record Steal(int thief, boolean take, int nearTask, List<Boolean> ready) implements Request {}
 
   /**
    * Let the helper run a task that is overdue here, or only say whether there is one.
    *
    * @param paces for each stage of the step, the helper's nanoseconds for a unit of cost, or 0
-   * @param warm whether the helper had run such tasks before this step
+   * @param warm for each, whether the helper had run such tasks before this step
    */
-  record BackUp(int helper, boolean take, List<Double> paces, boolean warm) implements Request {}
+  record BackUp(int helper, boolean take, List<Double> paces, List<Boolean> warm)
+      implements Request {}
 
   /** The task has been finished elsewhere. */
   record Cancel(int part, int task) implements Request {}

@@ -79,8 +79,28 @@ final class ResultStore {
     localFiles.beforeClosing(() -> closed = true);
   }
 
-  Step step(String prefix, int worker, long heapBytes, byte[] own) {
-    return new StoreStep(prefix, worker, heapBytes, own);
+  Step step(String prefix, byte[] own) {
+    return new StoreStep(prefix, own);
+  }
+
+  Downloads downloads() {
+    return new Downloads();
+  }
+
+  /** One step's reading of results. Once the store has hung, it tries no more. */
+  final class Downloads {
+    private final Reading reading = new Reading(PATIENCE);
+
+    Optional<Result> read(String prefix, Name name, LocalFile into, TaskThread thread) {
+      String location = name.locationAfter(prefix);
+      List<Block> blocks = reading.read(location, name.task(), into, thread);
+      if (blocks.isEmpty()) {
+        return Optional.empty();
+      }
+      Result result = Result.Writer.copy(blocks);
+      noteInStore(nameOf(name.stage(), name.task(), result.blocks()), location);
+      return Optional.of(result);
+    }
   }
 
   /** See {@link StoreCommand.Upload}. */
@@ -237,16 +257,12 @@ final class ResultStore {
 
   private final class StoreStep implements Step {
     private final String prefix;
-    private final int worker;
-    private final long heapBytes;
     private final byte[] command;
     private final Queue<Report> reports = new ConcurrentLinkedQueue<>();
     private final Reading reading = new Reading(PATIENCE);
 
-    StoreStep(String prefix, int worker, long heapBytes, byte[] command) {
-      this.heapBytes = heapBytes;
+    StoreStep(String prefix, byte[] command) {
       this.prefix = prefix;
-      this.worker = worker;
       this.command = command;
     }
 
@@ -268,9 +284,12 @@ final class ResultStore {
                 });
         case StoreCommand.Look(boolean forPlan) ->
             threads.forEach(1, (thread, _) -> reports.add(look(forPlan, thread)));
-        case StoreCommand.Download(List<Name> files) ->
-            threads.forEach(files.size(), (thread, item) -> download(files.get(item), thread));
       }
+    }
+
+    @Override
+    public boolean sendsMessages() {
+      return false;
     }
 
     @Override
@@ -297,28 +316,11 @@ final class ResultStore {
       for (Name plan : files.stream().filter(it -> forPlan && it.task() == PLAN).toList()) {
         try (LocalFile into = localFiles.create(plan.bytes())) {
           for (Block block : reading.read(plan.locationAfter(prefix), PLAN, into, thread)) {
-            return new Report(files, block.bytes().read(new byte[0]), List.of());
+            return new Report(files, block.bytes().read(new byte[0]));
           }
         }
       }
-      return new Report(files, new byte[0], List.of());
-    }
-
-    private void download(Name name, TaskThread thread) {
-      LocalFile file = results.takeFile(name.stage(), heapBytes);
-      try {
-        String location = name.locationAfter(prefix);
-        List<Block> blocks = reading.read(location, name.task(), file, thread);
-        if (!blocks.isEmpty()) {
-          Result result = Result.Writer.copy(blocks);
-          results.put(name.stage(), name.task(), result);
-          noteInStore(nameOf(name.stage(), name.task(), result.blocks()), location);
-          Holding held = Holding.of(name.stage(), name.task(), worker, result);
-          reports.add(new Report(List.of(), new byte[0], List.of(held)));
-        }
-      } finally {
-        results.giveBack(name.stage(), file);
-      }
+      return new Report(files, new byte[0]);
     }
   }
 

@@ -61,11 +61,15 @@ final class Results {
     return new Command.Summary(task, summary.tag(), summary.bytes().read(new byte[0]));
   }
 
+  /** An earlier one with the same digest stays, since others may be halfway through reading it. */
   synchronized void put(long stage, int task, Result result) {
-    byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).put(task, result);
+    byStage
+        .computeIfAbsent(stage, _ -> new TreeMap<>())
+        .merge(
+            task, result, (old, _) -> old.summary().tag() == result.summary().tag() ? old : result);
   }
 
-  /** An earlier one stays, since another worker may be halfway through copying it. */
+  /** An earlier one stays, whatever its digest. */
   synchronized void putIfAbsent(long stage, int task, Result result) {
     byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).putIfAbsent(task, result);
   }

@@ -4,23 +4,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Function;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
@@ -32,28 +31,34 @@ import tessera.protocol.Activity;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
-/** One worker's part in a step that runs tasks. Each result is kept as soon as its task ends. */
+/**
+ * One worker's part in a step that runs tasks. Each result is kept as soon as its task ends. A task
+ * may read what others make in the same step: see {@link Sources}.
+ */
 final class RunStep implements Step {
-  /** The temporary files of all tasks may keep this fraction of the heap. */
-  private static final int TEMPORARY_HEAP_FRACTION = 6;
-
   /** So many of the threads that have run out of tasks go on to back up other workers'. */
   private static final int MAX_WATCHERS = 4;
 
   private final List<Command.Part> parts;
   private final int summaryBytes;
-  private final List<Work> works;
+  private final Works works;
   private final Backlog backlog;
   private final LiveTasks liveTasks;
   private final Results results;
   private final Optional<ResultStore> store;
+  private final Optional<ResultStore.Downloads> downloads;
   private final LocalFiles files;
+  private final Placement placement;
   private final Placement.Machine machine;
   private final int worker;
-  private final ReadAhead ahead;
+  private final Sources sources;
+  private final StepReads reads;
 
   /** By part. */
   private final List<Optional<Collector>> collectors;
+
+  /** Those that fetch what the inboxes of the inputs lack. */
+  private final List<Collector> lastCollectors;
 
   private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
 
@@ -62,112 +67,140 @@ final class RunStep implements Step {
 
   private final StepCosts costs = new StepCosts();
 
-  /** One of the step's threads, once it has begun. */
-  private volatile @Nullable TaskThread clock;
+  /** For how long the threads have made awaited results, or waited for them. */
+  private final AtomicLong delayNanos = new AtomicLong();
+
+  /** That of one of the step's threads, once it has begun. */
+  private volatile LongSupplier clock = () -> 0;
 
   /** How many tasks may run at once. */
-  private int width;
+  private int width = 1;
 
   RunStep(
-      List<Command.Part> parts,
-      int summaryBytes,
-      List<Work> works,
+      Command.Run command,
+      Works works,
       Backlog backlog,
-      LiveTasks liveTasks,
-      Results results,
-      Optional<ResultStore> store,
-      LocalFiles files,
+      StageRunner runner,
       Placement placement,
       int worker) {
-    this.parts = parts;
-    this.summaryBytes = summaryBytes;
+    parts = command.parts();
+    summaryBytes = command.summaryBytes();
     this.works = works;
     this.backlog = backlog;
-    this.liveTasks = liveTasks;
-    this.results = results;
-    this.store = store;
-    this.files = files;
+    liveTasks = runner.live;
+    results = runner.results;
+    store = runner.store;
+    downloads = store.map(ResultStore::downloads);
+    files = runner.files;
+    this.placement = placement;
     this.worker = worker;
     machine = placement.machines().get(worker);
-    collectors = parts.stream().map(part -> collectorOf(part, placement)).toList();
-    ahead = new ReadAhead(createTemporary(), this::fetch);
+    sources = new Sources(parts);
+    reads = new StepReads(parts, works, sources, runner, placement, worker, costs);
+    collectors = parts.stream().map(this::collectorOf).toList();
+    lastCollectors =
+        inputStages()
+            .flatMap(stage -> results.inbox(stage).map(it -> collector(stage, it)).stream())
+            .toList();
   }
 
   @Override
   public void run(TaskThreads threads) throws IOException {
-    width = works.stream().mapToInt(Work::maxThreads).reduce(threads.count(), Math::min);
+    width =
+        IntStream.range(0, parts.size())
+            .map(part -> works.serving(part).maxThreads())
+            .reduce(threads.count(), Math::min);
     try {
-      List<ReadAhead.Span> spans =
-          IntStream.range(0, parts.size()).mapToObj(this::spansOf).flatMap(List::stream).toList();
-      ahead.begin(spans, width);
+      if (!sources.isSettled()) {
+        backlog.hurry(this::isReady);
+      }
+      reads.begin(backlog, width);
       AtomicInteger claiming = new AtomicInteger(width);
       threads.forEach(
           width,
-          (thread, _) -> {
-            long startNanos = thread.nowNanos();
-            costs.begin(startNanos);
-            clock = thread;
-            if (backlog.copiesFirst()) {
-              copySpares(startNanos, thread);
+          (thread, item) -> {
+            costs.begin(thread.nowNanos());
+            clock = thread::nowNanos;
+            for (Collector each : item == 0 ? lastCollectors : List.<Collector>of()) {
+              each.sweep(thread);
             }
-            runAll(backlog::claim, thread);
+            Shift shift = new Shift(thread);
+            shift.runTasks(item < MAX_WATCHERS);
             int left = claiming.decrementAndGet();
             // A sweep after the last task would only hold the step up.
             if (left <= 1) {
               collectors.forEach(each -> each.ifPresent(Collector::stop));
+              lastCollectors.forEach(Collector::stop);
             }
-            copySpares(startNanos, thread);
+            copySpares(shift.startNanos, thread);
             if (left < MAX_WATCHERS) {
-              runAll(backlog::backUp, thread);
+              shift.backUp();
             }
           });
     } finally {
-      ahead.release();
+      reads.ahead.release();
     }
   }
 
   @Override
   public byte[] answer(byte[] request) {
     return switch (Wire.decode(Request.class, request)) {
-      case Request.Fetch fetch -> serve(fetch);
+      case Request.Fetch fetch -> reads.serve(fetch, clock);
       case Request.Finished(long stage) ->
           Wire.encode(Collector.Listing.class, results.list(stage));
+      case Request.Made news -> {
+        sources.add(news);
+        yield new byte[0];
+      }
       case Request.Steal steal -> backlog.answer(steal);
       case Request.BackUp backUp -> backlog.answer(backUp);
       case Request.Cancel cancel -> backlog.answer(cancel);
     };
   }
 
-  /** A worker that only watches its neighbours is not what the step waits for. */
+  /** A worker that only watches its neighbours, or waits for them, does not hold the step up. */
   @Override
   public Optional<Activity> activity() {
     int percent = backlog.percentClaimed();
     return Optional.of(
         backlog
             .runningPart()
-            .or(() -> Optional.of(0).filter(_ -> percent < 100))
+            .or(
+                () ->
+                    Optional.of(parts.size() - 1).filter(_ -> percent < 100 && sources.isSettled()))
             .map(part -> Activity.of(parts.get(part).kind()).withPercent(percent))
             .orElse(Activity.EXCHANGING));
   }
 
   @Override
   public byte[] finish(TaskThreads threads) {
-    parts.forEach(part -> part.inputs().forEach(input -> results.closeInbox(input.stage())));
+    if (!sources.isGivenUp()) {
+      inputStages().forEach(results::closeInbox);
+    }
     storedLast.forEach(this::upload);
-    costs.log(parts.getFirst().kind());
+    costs.log(parts.getLast().kind());
     List<Command.Summary> summaries =
         made.stream()
             .filter(
                 each ->
-                    each.stage() == parts.getFirst().stage() && each.summaryBytes() < summaryBytes)
+                    each.stage() == parts.getLast().stage() && each.summaryBytes() < summaryBytes)
             .map(each -> results.summaryOf(each.stage(), each.task()))
             .toList();
-    return Wire.encode(Command.Report.class, Command.Report.of(List.copyOf(made), summaries));
+    return Wire.encode(
+        Command.Report.class,
+        Command.Report.of(List.copyOf(made), summaries, delayNanos.get() / width));
   }
 
   @Override
   public byte[] combine(byte[] report, byte[] other) {
     return Wire.combine(Command.Report.class, report, other, Command.Report::with);
+  }
+
+  private Stream<Long> inputStages() {
+    return parts.stream()
+        .flatMap(part -> part.inputs().stream())
+        .map(Command.Source::stage)
+        .distinct();
   }
 
   private void upload(Backlog.Entry entry) {
@@ -179,128 +212,145 @@ final class RunStep implements Step {
     }
   }
 
-  private Optional<Collector> collectorOf(Command.Part part, Placement placement) {
+  private Optional<Collector> collectorOf(Command.Part part) {
     if (part.cells().isEmpty() || part.cells().get(worker).count() == 0) {
       return Optional.empty();
     }
     long stage = part.stage();
-    Inbox inbox = results.openInbox(stage, part.cells().get(worker), machine.heapBytes());
     return Optional.of(
-        new Collector(stage, inbox, results.bytesOf(stage), files, placement, worker, costs));
+        collector(stage, results.openInbox(stage, part.cells().get(worker), machine.heapBytes())));
   }
 
-  private LocalFile createTemporary() {
-    return files.createTemporary(machine.heapBytes() / TEMPORARY_HEAP_FRACTION);
+  private Collector collector(long stage, Inbox inbox) {
+    return new Collector(stage, inbox, results.bytesOf(stage), files, placement, worker, costs);
   }
 
-  /**
-   * Of as many tasks as should fit in memory: a worker gets about as much as it holds for others.
-   */
-  private List<ReadAhead.Span> spansOf(int part) {
-    List<ReadAhead.Span> wanted =
-        backlog.entriesOf(part).stream()
-            .filter(entry -> !entry.begun() && entry.original() == Stages.NOBODY)
-            .flatMap(
-                entry ->
-                    works
-                        .get(part)
-                        .keysOf(entry.task(), entry.argument())
-                        .map(
-                            keys ->
-                                new ReadAhead.Span(part, keys, sourcesOf(entry, keys.input()), 1))
-                        .stream())
-            .toList();
-    if (wanted.isEmpty()) {
-      return List.of();
+  /** A task that reads a cell need not wait for results of which the inbox has copies. */
+  private boolean isReady(Backlog.Entry entry) {
+    return sources.has(
+        entry,
+        lacking -> {
+          Command.Source source = parts.get(entry.part()).inputs().getFirst();
+          Optional<Integer> cell = works.serving(entry.part()).cellOf(entry.argument());
+          return cell.isPresent()
+              && inboxOf(source)
+                  .filter(inbox -> inbox.canLend(cell.get(), lacking, source.digests()))
+                  .isPresent();
+        });
+  }
+
+  private Optional<Inbox> inboxOf(Command.Source source) {
+    return results.inbox(source.stage()).filter(_ -> source.digests().length > 0);
+  }
+
+  private Request.Made newsOf(List<Holding> held, boolean failed) {
+    Map<Long, int[]> tasks = new TreeMap<>();
+    held.stream()
+        .collect(Collectors.groupingBy(Holding::stage))
+        .forEach((stage, its) -> tasks.put(stage, its.stream().mapToInt(Holding::task).toArray()));
+    return new Request.Made(worker, tasks, failed);
+  }
+
+  /** What one thread does in the step. */
+  private final class Shift {
+    private final TaskThread thread;
+    private final long startNanos;
+
+    /** Awaited results. All workers hear of them together, when the thread turns to other work. */
+    private final List<Holding> unannounced = new ArrayList<>();
+
+    /** The part of its last task, while it may yet run another of them. */
+    private int part = Stages.NOBODY;
+
+    Shift(TaskThread thread) {
+      this.thread = thread;
+      startNanos = thread.nowNanos();
     }
-    Command.Source source = parts.get(part).inputs().get(wanted.getFirst().keys().input());
-    long held = results.bytesOf(source.stage(), wanted.getFirst().keys().section());
-    long room = machine.heapBytes() / TEMPORARY_HEAP_FRACTION / 2;
-    if (held == 0) {
-      return List.of();
+
+    /** Returns once no task is left that it could claim. */
+    void runTasks(boolean watches) throws IOException {
+      if (backlog.copiesFirst()) {
+        copySpares(startNanos, thread);
+      }
+      while (true) {
+        CompletableFuture<Boolean> news = sources.news();
+        boolean settled = sources.isSettled();
+        long sinceNanos = thread.nowNanos();
+        Optional<Backlog.Run> next = backlog.claim(RunStep.this::isReady, sources.whole(), thread);
+        if (next.isEmpty()) {
+          turnTo(Stages.NOBODY);
+          if (settled) {
+            return;
+          }
+          copySpares(startNanos, thread);
+          next = watches ? backlog.backUp(sources.whole(), news::isDone, thread) : next;
+        }
+        if (next.isPresent()) {
+          run(next.get());
+        } else {
+          thread.await(news);
+        }
+        if (!settled && part != parts.size() - 1) {
+          delayNanos.addAndGet(thread.nowNanos() - sinceNanos);
+        }
+      }
     }
-    long holders = Arrays.stream(source.holders()).distinct().count();
-    long bytes = ReadAhead.spanBytes(holders, wanted.getFirst().sources().cardinality());
-    return ReadAhead.join(
-        wanted.stream().limit(wanted.size() * room / held),
-        Math.ceilDiv(bytes * wanted.size(), held));
-  }
 
-  private List<Block> fetch(ReadAhead.Span span, LocalFile into, TaskThread thread) {
-    Work.Keys keys = span.keys();
-    Command.Source source = parts.get(span.part()).inputs().get(keys.input());
-    NavigableMap<Integer, int[]> tasks = byHolder(source, span.sources());
-    tasks.remove(worker);
-    return new Transfer(thread, worker, machine)
-        .fetch(
-            source.stage(),
-            tasks,
-            new Request.Keys(span.part(), keys.section(), keys.first(), keys.last()),
-            into);
-  }
+    void backUp() throws IOException {
+      Supplier<Optional<Backlog.Run>> late =
+          () -> backlog.backUp(sources.whole(), () -> false, thread);
+      for (var next = late.get(); next.isPresent(); next = late.get()) {
+        run(next.get());
+        turnTo(Stages.NOBODY);
+      }
+    }
 
-  /** The tasks of an input whose results an entry reads. */
-  private BitSet sourcesOf(Backlog.Entry entry, int input) {
-    BitSet sources = new BitSet();
-    entry
-        .inputs()
-        .get(input)
-        .ifPresentOrElse(
-            listed -> Arrays.stream(listed).forEach(sources::set),
-            () -> sources.set(0, parts.get(entry.part()).inputs().get(input).holders().length));
-    return sources;
-  }
-
-  private static NavigableMap<Integer, int[]> byHolder(Command.Source source, BitSet sources) {
-    int[] holders = source.holders();
-    Map<Integer, IntStream.Builder> byHolder = new HashMap<>();
-    sources.stream()
-        .forEach(
-            task -> byHolder.computeIfAbsent(holders[task], _ -> IntStream.builder()).add(task));
-    NavigableMap<Integer, int[]> tasks = new TreeMap<>();
-    byHolder.forEach((holder, its) -> tasks.put(holder, its.build().toArray()));
-    return tasks;
-  }
-
-  private byte[] serve(Request.Fetch fetch) {
-    TaskThread timer = clock;
-    long startNanos = timer == null ? 0 : timer.nowNanos();
-    byte[] answer =
-        Transfer.answer(
-            fetch,
-            task -> select(fetch.stage(), task, fetch.selection()),
-            block -> trim(block, fetch.selection()));
-    costs.served(answer.length, timer == null ? 0 : timer.nowNanos() - startNanos);
-    return answer;
-  }
-
-  private List<Block> select(long stage, int task, Request.Selection selection) {
-    Result result = results.get(stage, task);
-    return switch (selection) {
-      case Request.Whole _ -> result.blocks();
-      case Request.Keys(_, int section, long first, long last) ->
-          result.blocks(section, first, last);
-      case Request.OfCells(Inbox.Cells cells) -> result.blocksIn(cells);
-      case Request.Question(int part, byte[] question) -> works.get(part).select(result, question);
-    };
-  }
-
-  private Optional<Block> trim(Block block, Request.Selection selection) {
-    return selection instanceof Request.Keys keys
-        ? works.get(keys.part()).trim(block, keys.first(), keys.last())
-        : Optional.of(block);
-  }
-
-  private void runAll(Function<TaskThread, Optional<Backlog.Run>> source, TaskThread thread)
-      throws IOException {
-    for (var next = source.apply(thread); next.isPresent(); next = source.apply(thread)) {
-      Running running = new Running(next.get(), thread);
-      running.runUnlessCancelled();
-      backlog.ended(next.get(), thread);
-      Optional<Collector> collector = collectors.get(next.get().entry.part());
+    private void run(Backlog.Run run) throws IOException {
+      turnTo(run.entry.part());
+      Running running = new Running(run, works.running(part), thread);
+      try {
+        List<Holding> held = running.runUnlessCancelled();
+        if (sources.add(newsOf(held, /* failed= */ false))) {
+          unannounced.addAll(held);
+        }
+      } catch (Sources.Unavailable _) {
+        run.giveUp();
+        sources.add(newsOf(List.of(), /* failed= */ true));
+        announce(/* failed= */ true);
+      }
+      backlog.ended(run, thread);
+      Optional<Collector> collector = collectors.get(part);
       if (collector.isPresent()) {
         collector.get().sweepAfter(running.writtenBytes, thread);
       }
+    }
+
+    private void turnTo(int next) throws IOException {
+      if (next == part) {
+        return;
+      }
+      if (!unannounced.isEmpty()) {
+        announce(/* failed= */ false);
+      }
+      if (part != Stages.NOBODY) {
+        works.release(part);
+      }
+      part = next;
+      if (part != Stages.NOBODY) {
+        works.acquire(part);
+      }
+    }
+
+    /** No request may reach a worker that has gone on to the next step, so all are awaited. */
+    private void announce(boolean failed) throws IOException {
+      byte[] request = newsOf(unannounced, failed).encode();
+      unannounced.clear();
+      List<CompletableFuture<byte[]>> answers =
+          IntStream.range(0, placement.workers())
+              .filter(other -> other != worker)
+              .mapToObj(other -> thread.ask(other, request))
+              .toList();
+      thread.inBackground(() -> {}, () -> answers.forEach(thread::awaitDetached));
     }
   }
 
@@ -313,8 +363,7 @@ final class RunStep implements Step {
       int task = next.get().task();
       LocalFile file = results.takeFile(stage, machine.heapBytes());
       try {
-        Result copy =
-            new Transfer(thread, worker, machine).copy(stage, task, next.get().holder(), file);
+        Result copy = reads.transfer(thread).copy(stage, task, next.get().holder(), file);
         results.putIfAbsent(stage, task, copy);
         made.add(Holding.of(stage, task, worker, results.get(stage, task)));
       } finally {
@@ -327,6 +376,7 @@ final class RunStep implements Step {
     private final Backlog.Run run;
     private final Backlog.Entry entry;
     private final Command.Part part;
+    private final Work work;
     private final TaskThread thread;
     private final LiveTasks.Live live;
     private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
@@ -338,7 +388,8 @@ final class RunStep implements Step {
     private @Nullable LocalFile sideFile;
     private Result.@Nullable Writer sideOutput;
 
-    Running(Backlog.Run run, TaskThread thread) {
+    Running(Backlog.Run run, Work work, TaskThread thread) {
+      this.work = work;
       this.run = run;
       this.thread = thread;
       entry = run.entry;
@@ -347,9 +398,10 @@ final class RunStep implements Step {
       live = new LiveTasks.Live(part.stage(), entry);
     }
 
-    void runUnlessCancelled() throws IOException {
+    /** Returns what it has made. */
+    List<Holding> runUnlessCancelled() throws IOException {
       try {
-        run();
+        return run();
       } catch (Aborted aborted) {
         if (!run.isCancelled()) {
           throw aborted;
@@ -357,10 +409,11 @@ final class RunStep implements Step {
         thread.checkAborted();
         // No request may reach a worker that has gone on to the next step.
         unanswered.forEach(thread::await);
+        return List.of();
       }
     }
 
-    private void run() throws IOException {
+    private List<Holding> run() throws IOException {
       thread.checkAborted();
       checkAborted();
       if (!liveTasks.awaitEarlier(live, this)
@@ -372,17 +425,20 @@ final class RunStep implements Step {
         }
       }
       Result result = results.get(part.stage(), entry.task());
-      made.add(Holding.of(part.stage(), entry.task(), worker, result));
+      List<Holding> held = new ArrayList<>();
+      held.add(Holding.of(part.stage(), entry.task(), worker, result));
       results
           .find(side, entry.task())
-          .ifPresent(own -> made.add(Holding.of(side, entry.task(), worker, own)));
-      if (entry.original() != Stages.NOBODY) {
-        return;
+          .ifPresent(own -> held.add(Holding.of(side, entry.task(), worker, own)));
+      made.addAll(held);
+      if (!(entry.origin() instanceof Backlog.Computed)) {
+        return held;
       } else if (2 * fetchedBytes > result.bytes()) {
         storedLast.add(entry);
       } else {
         upload(entry);
       }
+      return held;
     }
 
     /** A pinned task may leave more than its result, and the next epoch may want it elsewhere. */
@@ -392,13 +448,20 @@ final class RunStep implements Step {
 
     private void make() throws IOException {
       LocalFile file = results.takeFile(part.stage(), machine.heapBytes());
-      ahead.acquire();
+      reads.ahead.acquire();
       boolean finished = false;
       try {
         Result result =
-            entry.original() == Stages.NOBODY
-                ? compute(file)
-                : transfer().copy(part.stage(), entry.task(), entry.original(), file);
+            switch (entry.origin()) {
+              case Backlog.Computed _ -> compute(file);
+              case Backlog.Copied(int holder) ->
+                  reads.transfer(this).copy(part.stage(), entry.task(), holder, file);
+              case Backlog.Stored(String prefix, StoreCommand.Name name) ->
+                  downloads
+                      .orElseThrow()
+                      .read(prefix, name, file, this)
+                      .orElseThrow(Sources.Unavailable::new);
+            };
         results.put(part.stage(), entry.task(), result);
         finished = true;
         writtenBytes = result.bytes();
@@ -407,7 +470,7 @@ final class RunStep implements Step {
         for (Inbox.Loan loan : loans) {
           loan.end(finished);
         }
-        ahead.release();
+        reads.ahead.release();
         results.giveBack(part.stage(), file);
         Optional.ofNullable(sideFile).ifPresent(taken -> results.giveBack(side, taken));
         Optional.ofNullable(temporary).ifPresent(LocalFile::close);
@@ -417,17 +480,13 @@ final class RunStep implements Step {
     private Result compute(LocalFile file) throws IOException {
       long startNanos = nowNanos();
       Result.Writer output = new Result.Writer(entry.task(), file, results::hasFile);
-      byte[] summary = works.get(entry.part()).run(new View(output));
+      byte[] summary = work.run(new View(output));
       if (sideOutput != null) {
         Result beside = sideOutput.finishBeside(output);
         results.put(side, entry.task(), beside);
         costs.written.add(beside.blocks());
       }
       return output.finish(summary, nowNanos() - startNanos);
-    }
-
-    private Transfer transfer() {
-      return new Transfer(this, worker, machine);
     }
 
     @Override
@@ -543,55 +602,34 @@ final class RunStep implements Step {
       @Override
       public List<Block> readCell(int input, int cell) {
         Command.Source source = part.inputs().get(input);
-        BitSet sources = sourcesOf(entry, input);
-        Optional<Inbox.Loan> loan =
-            results
-                .inbox(source.stage())
-                .filter(_ -> source.digests().length > 0)
-                .flatMap(inbox -> inbox.borrow(cell));
+        BitSet wanted = sources.readBy(entry, input);
+        Optional<Inbox.Loan> loan = inboxOf(source).flatMap(inbox -> inbox.borrow(cell));
         loan.ifPresent(loans::add);
         List<Block> collected =
-            loan.map(each -> each.take(sources, source.digests())).orElse(List.of());
+            loan.map(each -> each.take(wanted, source.digests())).orElse(List.of());
         costs.readHere.add(collected);
         List<Block> blocks =
-            gather(input, new Request.OfCells(new Inbox.Cells(cell, cell + 1)), sources);
+            gather(input, new Request.OfCells(new Inbox.Cells(cell, cell + 1)), wanted);
         blocks.addAll(Transfer.offDisk(collected, temporaryFile(), Running.this));
         blocks.sort(Comparator.comparingInt(Block::task));
         return blocks;
       }
 
       private List<Block> gather(int input, Request.Selection selection) {
-        return gather(input, selection, sourcesOf(entry, input));
+        return gather(input, selection, sources.readBy(entry, input));
       }
 
-      private List<Block> gather(int input, Request.Selection selection, BitSet sources) {
-        Command.Source source = part.inputs().get(input);
-        NavigableMap<Integer, int[]> tasks = byHolder(source, sources);
-        List<Block> blocks = new ArrayList<>();
-        for (int task : Objects.requireNonNullElse(tasks.remove(worker), new int[0])) {
-          blocks.addAll(RunStep.this.select(source.stage(), task, selection));
-        }
-        costs.readHere.add(blocks);
-        if (!tasks.isEmpty()) {
-          int local = blocks.size();
-          Supplier<List<Block>> alone =
-              () -> transfer().fetch(source.stage(), tasks, selection, temporaryFile());
-          blocks.addAll(
-              selection instanceof Request.Keys keys
-                  ? ahead.read(input, keys, sources, Running.this, alone)
-                  : alone.get());
-          List<Block> fetched = blocks.subList(local, blocks.size());
-          costs.fetched.add(fetched);
-          fetchedBytes += fetched.stream().mapToLong(block -> block.bytes().length()).sum();
-        }
-        blocks.sort(Comparator.comparingInt(Block::task));
-        return blocks;
+      private List<Block> gather(int input, Request.Selection selection, BitSet wanted) {
+        StepReads.Gathered gathered =
+            reads.gather(entry.part(), input, selection, wanted, this::temporaryFile, Running.this);
+        fetchedBytes += gathered.fetchedBytes();
+        return gathered.blocks();
       }
 
       @Override
       public LocalFile temporaryFile() {
         if (temporary == null) {
-          temporary = createTemporary();
+          temporary = reads.createTemporary();
         }
         return temporary;
       }

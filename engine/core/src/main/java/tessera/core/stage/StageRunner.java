@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.step.Step;
@@ -31,7 +32,7 @@ public final class StageRunner {
   final LocalFiles files;
   final Results results;
   final Optional<ResultStore> store;
-  private final LiveTasks live = new LiveTasks();
+  final LiveTasks live = new LiveTasks();
   private final Map<Long, Backlog.Pace> paces = new HashMap<>();
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
   private final Map<Long, byte[]> decisions = new TreeMap<>();
@@ -72,7 +73,8 @@ public final class StageRunner {
                 List.of(),
                 begun,
                 results.claims(worker),
-                List.of(memory)));
+                List.of(memory),
+                0));
       }
       case Command.Keep(List<Command.Decision> kept, Optional<String> prefix, byte[] then) -> {
         kept.forEach(each -> decisions.put(each.key(), each.value()));
@@ -81,13 +83,16 @@ public final class StageRunner {
         }
         yield step(placement, worker, then, own);
       }
-      case Command.Run(List<Command.Part> parts, int summaryBytes, int losses) -> {
-        memory = new Spares.Memory(placement.workers(), losses);
+      case Command.Run run -> {
+        List<Command.Part> parts = run.parts();
+        memory = new Spares.Memory(placement.workers(), run.losses());
         Placement.Machine machine = placement.machines().get(worker);
-        List<Work> works =
+        List<Supplier<Work>> makers =
             parts.stream()
-                .map(part -> definitionOf(part.kind()).apply(part.command(), machine))
+                .<Supplier<Work>>map(
+                    part -> () -> definitionOf(part.kind()).apply(part.command(), machine))
                 .toList();
+        Works works = new Works(makers);
         List<Backlog.Pace> known =
             parts.stream()
                 .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
@@ -96,19 +101,15 @@ public final class StageRunner {
             .filter(part -> lastingKinds.contains(part.kind()))
             .forEach(part -> lastingStages.add(part.stage()));
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);
-        yield new RunStep(
-            parts, summaryBytes, works, backlog, live, results, store, files, placement, worker);
+        yield new RunStep(run, works, backlog, this, placement, worker);
       }
       case Command.Summarise(long stage) -> {
         int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
         List<Command.Summary> summaries =
             Arrays.stream(tasks).mapToObj(task -> results.summaryOf(stage, task)).toList();
-        yield reporting(Command.Report.of(List.of(), summaries));
+        yield reporting(Command.Report.of(List.of(), summaries, 0));
       }
-      case Command.OfStore(String prefix) ->
-          store
-              .orElseThrow()
-              .step(prefix, worker, placement.machines().get(worker).heapBytes(), own);
+      case Command.OfStore(String prefix) -> store.orElseThrow().step(prefix, own);
       case Command.Drop(long[] stages, Optional<int[]> workers) -> {
         if (workers.isEmpty() || Arrays.stream(workers.get()).anyMatch(each -> each == worker)) {
           live.stopAll();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -291,31 +292,32 @@ public final class Stages {
     Lineage lineage = lineage(stages);
     wanting.accept(lineage);
     foreseen.forEach(lineage::alsoDownload);
-    if (!lineage.downloads().isEmpty()) {
-      stored.download(lineage.downloads());
-      return run(wanting, summarised, stages);
-    }
     // An epoch may have ended between a task and its upload.
     stored.upload(used.values());
-    List<Command.Summary> summaries = List.of();
-    for (var wave = lineage.next(); wave.isPresent(); wave = lineage.next()) {
-      List<Command.Part> parts = wave.get().parts();
-      steps.doing(wave.get().activity());
-      List<Long> running = parts.stream().map(Command.Part::stage).toList();
-      steps.beginning(new Steps.Section(running, holdings.nanosOf(running), 1));
-      int summaryBytes =
-          summarised
-              .filter(stage -> stage.identity() == parts.getFirst().stage())
-              .map(stage -> MAX_SUMMARY_BYTES / stage.tasks())
-              .orElse(0);
-      Command.Report made =
-          run(new Command.Run(parts, summaryBytes, spares.losses), wave.get().shares());
-      holdings.addAll(made.holdings());
-      summaries = made.summaries();
-      steps.progressed(made.holdings().size());
-      stored.made(made.holdings());
+    Optional<Lineage.Plan> planned = lineage.plan();
+    if (planned.isEmpty()) {
+      return List.of();
     }
-    return summaries;
+    Lineage.Plan plan = planned.get();
+    steps.doing(plan.activity());
+    steps.beginning(new Steps.Section(plan.ends(), holdings.nanosOf(plan.ends()), 1));
+    int summaryBytes =
+        summarised
+            .filter(stage -> stage.identity() == plan.parts().getLast().stage())
+            .map(stage -> MAX_SUMMARY_BYTES / stage.tasks())
+            .orElse(0);
+    Command.Report made =
+        run(new Command.Run(plan.parts(), summaryBytes, spares.losses), plan.shares());
+    holdings.addAll(made.holdings());
+    stored.made(made.holdings());
+    steps.progressed(made.holdings().size());
+    if (made.delayNanos() > 0) {
+      steps.delayed(made.delayNanos());
+    }
+    Set<Lineage.Key> left = new HashSet<>(plan.results());
+    made.holdings().forEach(each -> left.remove(new Lineage.Key(each.stage(), each.task())));
+    // What a step leaves is what it could not read, from the store or an inbox, and its readers.
+    return left.isEmpty() ? made.summaries() : run(wanting, summarised, stages);
   }
 
   private Command.Report run(Command command, Map<Integer, byte[]> own) {

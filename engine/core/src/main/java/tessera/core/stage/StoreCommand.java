@@ -24,9 +24,6 @@ sealed interface StoreCommand {
   /** Report the files that are whole, and perhaps the fullest plan among them. */
   record Look(boolean forPlan) implements StoreCommand {}
 
-  /** Read these results, and report those that you then hold. */
-  record Download(List<Name> files) implements StoreCommand {}
-
   /** Unless {@code always}, it is copied only if that is far cheaper than its task was. */
   record Wanted(long stage, int task, boolean always) {}
 
@@ -62,14 +59,12 @@ sealed interface StoreCommand {
   }
 
   /** {@code plan} is empty if none was asked for, or found. */
-  record Report(List<Name> files, byte[] plan, List<Holding> holdings) {
-    static final Report EMPTY = new Report(List.of(), new byte[0], List.of());
+  record Report(List<Name> files, byte[] plan) {
+    static final Report EMPTY = new Report(List.of(), new byte[0]);
 
     Report with(Report other) {
       return new Report(
-          files.isEmpty() ? other.files : files,
-          plan.length == 0 ? other.plan : plan,
-          Stream.concat(holdings.stream(), other.holdings.stream()).toList());
+          files.isEmpty() ? other.files : files, plan.length == 0 ? other.plan : plan);
     }
   }
 }

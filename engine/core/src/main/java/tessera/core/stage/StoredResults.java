@@ -86,14 +86,9 @@ final class StoredResults {
         .findFirst();
   }
 
-  /** Adds to the holdings those that could be read. */
-  void download(Map<Integer, List<Name>> byWorker) {
-    steps.doing("reading from the store");
-    List<Holding> read = run(byWorker, StoreCommand.Download::new).holdings();
-    byWorker.values().forEach(names -> names.forEach(it -> files.remove(keyOf(it))));
-    read.forEach(each -> uploaded.add(new Key(each.stage(), each.task())));
-    holdings.addAll(read);
-    steps.progressed(read.size());
+  /** A step is to read this file. If it cannot, the result is computed. */
+  void tried(Name file) {
+    files.remove(keyOf(file));
   }
 
   /** Has workers begin to copy those of the stages' results that the store may lack. */

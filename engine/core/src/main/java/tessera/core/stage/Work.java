@@ -33,6 +33,11 @@ public interface Work {
     return Optional.empty();
   }
 
+  /** The cell that a task reads of its first input, if that is all it reads of it. */
+  default Optional<Integer> cellOf(byte[] argument) {
+    return Optional.empty();
+  }
+
   /**
    * Chooses blocks of an input's result that this worker holds, for a task's {@link Task#select}.
    * Called on several threads at once, and again for the rest of a long answer.
@@ -71,6 +76,11 @@ public interface Work {
       @Override
       public Optional<Keys> keysOf(int task, byte[] argument) {
         return all.keysOf(task, argument);
+      }
+
+      @Override
+      public Optional<Integer> cellOf(byte[] argument) {
+        return all.cellOf(argument);
       }
 
       @Override

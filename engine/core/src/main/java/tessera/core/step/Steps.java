@@ -86,6 +86,9 @@ public interface Steps {
   /** Says that the steps from here on belong to this section, so that lost time can be told. */
   default void beginning(Section section) {}
 
+  /** Says that the last step took so much longer because it first had to make its inputs. */
+  default void delayed(long nanos) {}
+
   /**
    * The version of a published table that the job is to read. It is then kept for the job.
    *
@@ -160,6 +163,11 @@ public interface Steps {
       @Override
       public void progressed(long parts) {
         all.progressed(parts);
+      }
+
+      @Override
+      public void delayed(long nanos) {
+        all.delayed(nanos);
       }
 
       @Override

@@ -355,7 +355,7 @@ class StagesTest {
     recovered.require(build);
 
     assertThat(recovered.holders(build)).doesNotContain(Stages.NOBODY);
-    assertThat(List.of(first.steps, second.steps)).containsOnly(3);
+    assertThat(List.of(first.steps, second.steps)).containsOnly(2);
     assertThat(Math.max(first.longestMessage, second.longestMessage)).isLessThan(32 * 132_000);
   }
 

@@ -32,7 +32,7 @@ final class ThreadedWorkers implements Steps {
   /** If not, only results are asked for, so each task runs where it is first offered. */
   boolean sharing = true;
 
-  /** One after another, workers need no threads. */
+  /** Whether only one worker runs at a time, for as long as it can. */
   boolean inTurn;
 
   /** Whether tasks get threads of their own, and so can outlive the epoch. */
@@ -45,6 +45,7 @@ final class ThreadedWorkers implements Steps {
   int longestMessage;
 
   private final List<StageRunner> runners;
+  private final Turns turns = new Turns();
   private List<Step> open = List.of();
 
   ThreadedWorkers(List<StageRunner> runners) {
@@ -74,18 +75,17 @@ final class ThreadedWorkers implements Steps {
             .mapToObj(
                 w -> runners.get(w).step(placement, w, common, own.getOrDefault(w, new byte[0])))
             .toList();
-    List<CompletableFuture<byte[]>> reports = new ArrayList<>();
-    for (Step step : open) {
-      reports.add(
-          CompletableFuture.supplyAsync(
-              () -> run(step), inTurn ? Runnable::run : task -> new Thread(task).start()));
-    }
+    byte[][] reports = new byte[open.size()][];
     try {
-      CompletableFuture.allOf(reports.toArray(CompletableFuture[]::new)).join();
+      CompletableFuture.runAsync(inTurn ? this::runInTurn : this::runSideBySide, Runnable::run)
+          .join();
     } catch (java.util.concurrent.CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-    byte[] report = combine(reports.stream().map(CompletableFuture::join).toList());
+    for (int worker = 0; worker < reports.length; worker++) {
+      reports[worker] = finish(open.get(worker));
+    }
+    byte[] report = combine(List.of(reports));
     longestMessage = Math.max(longestMessage, Math.max(common.length, report.length));
     return report;
   }
@@ -99,9 +99,30 @@ final class ThreadedWorkers implements Steps {
                 combine(reports.subList(half, reports.size())), combine(reports.subList(0, half)));
   }
 
-  private byte[] run(Step step) {
+  private void runInTurn() {
+    turns.run(open.size(), worker -> run(open.get(worker)));
+  }
+
+  private void runSideBySide() {
+    CompletableFuture.allOf(
+            open.stream()
+                .map(
+                    step ->
+                        CompletableFuture.runAsync(() -> run(step), it -> new Thread(it).start()))
+                .toArray(CompletableFuture[]::new))
+        .join();
+  }
+
+  private void run(Step step) {
     try {
       step.run(new OneThread());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private byte[] finish(Step step) {
+    try {
       return step.finish(new OneThread());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -159,7 +180,7 @@ final class ThreadedWorkers implements Steps {
       Request asked = Wire.decode(Request.class, request);
       boolean fetches = asked instanceof Request.Fetch;
       byte[] answer =
-          fetches || sharing || asked instanceof Request.Finished
+          fetches || sharing || asked instanceof Request.Finished || asked instanceof Request.Made
               ? open.get(worker).answer(request)
               : new byte[0];
       answeredBytes.addAndGet(fetches ? answer.length : 0);
@@ -168,7 +189,7 @@ final class ThreadedWorkers implements Steps {
 
     @Override
     public <T> T await(CompletableFuture<T> answer) {
-      return answer.join();
+      return inTurn ? turns.await(answer) : answer.join();
     }
 
     @Override

@@ -160,6 +160,11 @@ final class MergeBuckets implements Work {
   }
 
   @Override
+  public Optional<Integer> cellOf(byte[] argument) {
+    return Wire.decode(Argument.class, argument).cell;
+  }
+
+  @Override
   public List<Block> select(Result result, byte[] question) {
     KeyRange range = Wire.decode(KeyRange.class, question);
     return Runs.select(result, indexes.computeIfAbsent(result, Runs::indexesIn), range);

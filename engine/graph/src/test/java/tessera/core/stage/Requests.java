@@ -11,7 +11,7 @@ public final class Requests {
   public static boolean isForTask(Step step, byte[] request) {
     return step instanceof RunStep
         && switch (Wire.decode(Request.class, request)) {
-          case Request.Fetch _, Request.Finished _ -> false;
+          case Request.Fetch _, Request.Finished _, Request.Made _ -> false;
           case Request.Steal _, Request.BackUp _, Request.Cancel _ -> true;
         };
   }

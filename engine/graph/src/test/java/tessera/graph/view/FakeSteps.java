@@ -14,6 +14,7 @@ import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import tessera.core.stage.Requests;
+import tessera.core.stage.Turns;
 import tessera.core.step.Aborted;
 import tessera.core.step.Step;
 import tessera.core.step.Steps;
@@ -22,7 +23,10 @@ import tessera.core.step.TaskThreads;
 import tessera.graph.load.GraphTable;
 import tessera.protocol.Placement;
 
-/** One epoch on one thread: messages arrive in random order, and it can end after any work item. */
+/**
+ * One epoch, a worker at a time: messages arrive in random order, and it can end after any work
+ * item.
+ */
 public final class FakeSteps implements Steps {
   static final int THREADS = 3;
 
@@ -52,6 +56,7 @@ public final class FakeSteps implements Steps {
   private final List<Participant> participants;
   private final int[] owners;
   private final Random random;
+  private final Turns turns = new Turns();
   private List<Step> steps = List.of();
   private final List<Message> inFlight = new ArrayList<>();
 
@@ -103,10 +108,8 @@ public final class FakeSteps implements Steps {
 
   byte[] run(IntFunction<Step> make) {
     steps = IntStream.range(0, participants.size()).mapToObj(make).toList();
+    turns.run(steps.size(), this::runOn);
     try {
-      for (int worker = 0; worker < steps.size(); worker++) {
-        steps.get(worker).run(new FakeThreads(worker));
-      }
       Collections.shuffle(inFlight, random);
       inFlight.forEach(message -> steps.get(message.worker()).receive(message.bytes()));
       inFlight.clear();
@@ -116,6 +119,14 @@ public final class FakeSteps implements Steps {
         report = step.combine(step.finish(new FakeThreads(worker)), report);
       }
       return report;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void runOn(int worker) {
+    try {
+      steps.get(worker).run(new FakeThreads(worker));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -186,7 +197,7 @@ public final class FakeSteps implements Steps {
 
     @Override
     public <T> T await(CompletableFuture<T> answer) {
-      return answer.join();
+      return turns.await(answer);
     }
 
     @Override

@@ -158,7 +158,7 @@ class PlantedBugsTest {
               "SavedMeansDurable"),
           new PlantedBug(
               "a task that leaves out one holder of its input",
-              "core/stage/RunStep",
+              "core/stage/StepReads",
               "int local = blocks.size();",
               "tasks.pollLastEntry(); int local = blocks.size();",
               "CrashesLeaveResultsIdentical",

@@ -244,6 +244,7 @@ final class Epoch {
             taken -> send(new DriverMessage.CallsTaken(taken, tables.closeFollowedIfOutdated())));
       }
       case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
+      case DriverMessage.LoadDelayed(long nanos) -> repeatedLoad.delayed(nanos);
       case DriverMessage.LoadReached(var section) -> repeatedLoad.began(section, members(), now());
       case DriverMessage.OnOwners(boolean preparable) -> rebalancing.onOwners(preparable);
       case DriverMessage.AboutToPass(boolean endsRounds) -> {

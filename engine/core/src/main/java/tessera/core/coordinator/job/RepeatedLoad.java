@@ -47,6 +47,11 @@ final class RepeatedLoad {
     }
   }
 
+  /** Before any loss, the inputs that a section waits for are made for the first time. */
+  void delayed(long nanos) {
+    lostNanos += lostNanos > 0 && interrupted == null ? nanos : 0;
+  }
+
   void epochEnded(long atNanos) {
     if (interrupted == null) {
       interrupted = new Interrupted(open, open.isEmpty() ? 0 : atNanos - openedNanos, threads);

@@ -1,0 +1,1 @@
+../../../../../../../core/src/test/java/tessera/core/stage/Turns.java
