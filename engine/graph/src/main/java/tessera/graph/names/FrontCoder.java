@@ -28,7 +28,7 @@ final class FrontCoder {
   void add(byte[] key, int start, int end, int shared) {
     int rest = end - start - shared;
     int at = bytes.reserve(2 * Short.BYTES + rest + ShortStrings.PADDING);
-    at = writeLength(rest, writeLength(shared, at));
+    at = writeLengths(shared, rest, bytes.array(), at);
     ShortStrings.copy(key, start + shared, bytes.array(), at, rest);
     bytes.truncate(at + rest);
     count++;
@@ -43,12 +43,17 @@ final class FrontCoder {
     count = 0;
   }
 
-  private int writeLength(int value, int start) {
+  /** Writes the start of an entry, and returns where its rest goes. */
+  static int writeLengths(int shared, int rest, byte[] entries, int at) {
+    return writeLength(rest, entries, writeLength(shared, entries, at));
+  }
+
+  private static int writeLength(int value, byte[] entries, int start) {
     int at = start;
     if (value > Byte.MAX_VALUE) {
-      bytes.array()[at++] = (byte) (value >>> 8 | 0x80);
+      entries[at++] = (byte) (value >>> 8 | 0x80);
     }
-    bytes.array()[at] = (byte) value;
+    entries[at] = (byte) value;
     return at + 1;
   }
 }

@@ -255,7 +255,9 @@ final class Groups {
       firstId = command.firstIds[task.index()];
       chunkBytes = command.sizes.chunkBytes();
       chunk = new Chunk(chunkBytes, false);
-      runs = new Runs.Writer(task.output(), task.index(), Runs.Shape.of(command.sizes), false);
+      runs =
+          new Runs.Writer(
+              task.output(), task.index(), Runs.Shape.of(command.sizes, Runs.Survey.NONE), false);
       chunk.clear(firstId);
     }
 

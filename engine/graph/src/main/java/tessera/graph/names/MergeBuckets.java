@@ -55,8 +55,8 @@ final class MergeBuckets implements Work {
    */
   record Command(String location, boolean numbered) {}
 
-  /** What every task is told. See {@link RunSizes#oneMachine}. */
-  record Plan(Command command, List<Batch> batches, boolean oneMachine) {}
+  /** What every task is told. See {@link RunSizes#oneMachine} and {@link Runs.Survey#words}. */
+  record Plan(Command command, List<Batch> batches, boolean oneMachine, byte[] words) {}
 
   /**
    * @param cell the cell of the runs that is just this range, if there is one
@@ -81,6 +81,7 @@ final class MergeBuckets implements Work {
 
   private final Command command;
   private final boolean oneMachine;
+  private final Vocabulary vocabulary;
   private final FileStore store;
   private final int blockBytes;
   private final LocalFiles files;
@@ -101,6 +102,7 @@ final class MergeBuckets implements Work {
     this.blockBytes = blockBytes;
     command = plan.command;
     oneMachine = plan.oneMachine;
+    vocabulary = new Vocabulary(plan.words);
     this.store = store;
     for (int batch = 0; batch < plan.batches.size(); batch++) {
       List<Run> runs = plan.batches.get(batch).runs;
@@ -191,7 +193,12 @@ final class MergeBuckets implements Work {
     try (Packer packer = new Packer()) {
       long count =
           runs.size() <= MAX_RUNS_AT_ONCE
-              ? merge(Runs.open(runs, packer), lists::add, argument, packer, task)
+              ? merge(
+                  new Runs.Reader(packer, vocabulary).open(runs),
+                  lists::add,
+                  argument,
+                  packer,
+                  task)
               : mergeInTwoLevels(runs, lists, argument, packer, task);
       lists.flush();
       return Wire.encode(Long.class, count);
@@ -202,11 +209,11 @@ final class MergeBuckets implements Work {
       List<List<Block>> runs, NumberLists lists, Argument argument, Packer packer, Task task)
       throws IOException {
     try (LocalFile file = files.createIn(partialPages, partialBytes)) {
+      Runs.Reader reader = new Runs.Reader(packer, vocabulary);
       List<PartialMerge> partials = new ArrayList<>();
       for (int first = 0; first < runs.size(); first += PartialMerge.MAX_RUNS) {
         var some = runs.subList(first, Math.min(runs.size(), first + PartialMerge.MAX_RUNS));
-        partials.add(
-            new PartialMerge(Runs.open(some, packer), argument.range, file, task.thread()));
+        partials.add(new PartialMerge(reader.open(some), argument.range, file, task.thread()));
       }
       long count =
           merge(

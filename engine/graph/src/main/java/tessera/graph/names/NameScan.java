@@ -33,7 +33,7 @@ import tessera.protocol.Wire;
  * <p>On a cluster, a <em>pilot</em> first reads the heads of some splits, and cuts their names into
  * <em>cells</em>. The runs then travel to the workers that will merge those cells while the scan
  * goes on. Heads may be a poor sample, which costs that overlap and nothing else: see {@link
- * Buckets#refine}.
+ * Buckets#refine}. The pilot also finds the {@link Vocabulary} that the runs are coded with.
  */
 final class NameScan implements Numbering.Source {
   /** What the first read settles. The ids follow from that. */
@@ -59,6 +59,11 @@ final class NameScan implements Numbering.Source {
   /** So cells differ by about a sixth. */
   private static final int SAMPLES_PER_CELL = 32;
 
+  // Words are learnt from so much, while every worker waits.
+  private static final int MIN_SAMPLED_BYTES = 1 << 20;
+  private static final int MAX_SAMPLED_BYTES = 8 << 20;
+  private static final int BYTES_PER_SAMPLED_BYTE = 512;
+
   private final Stages stages;
   private final String kind;
   private final Scan.Source files;
@@ -68,7 +73,7 @@ final class NameScan implements Numbering.Source {
   private final RunSizes sizes;
   private final Optional<NameForm> form;
   private final Optional<Recorded> before;
-  private final Buckets cells;
+  private final Runs.Survey survey;
 
   /** The scan's tasks, as if there were no cells. */
   private @Nullable ScanStage uncut;
@@ -103,13 +108,13 @@ final class NameScan implements Numbering.Source {
     sizes = RunSizes.decide(stages);
     form = Optional.of(saved.form()).filter(_ -> !saved.blocks().isEmpty());
     // The heads would say nothing of saved names, and a list of numbered ones is in order.
-    cells =
+    survey =
         form.isPresent() || ordered || sizes.oneMachine()
-            ? Buckets.ONE
+            ? Runs.Survey.NONE
             : stages.decide(
                 "cells of " + kind,
-                Stage.hash(0, commandFor(Buckets.ONE)),
-                Buckets.class,
+                Stage.hash(0, commandFor(Runs.Survey.NONE)),
+                Runs.Survey.class,
                 this::pilot);
     recorded = before.isPresent() ? before.get() : readFirst(saved);
     if (recorded.savedNames != saved.fingerprint()) {
@@ -117,7 +122,7 @@ final class NameScan implements Numbering.Source {
     }
     long key = Stage.hash(kind.hashCode(), Wire.encode(Recorded.class, recorded));
     numbering =
-        new Numbering(stages, Stage.hash(key, commandFor(cells)), this, sizes, command, saved);
+        new Numbering(stages, Stage.hash(key, commandFor(survey)), this, sizes, command, saved);
   }
 
   /**
@@ -181,8 +186,8 @@ final class NameScan implements Numbering.Source {
   }
 
   @Override
-  public Buckets cells() {
-    return cells;
+  public Runs.Survey survey() {
+    return survey;
   }
 
   /** Deletes these workers' runs, if this epoch has had to do with them. */
@@ -193,7 +198,7 @@ final class NameScan implements Numbering.Source {
   }
 
   private Recorded readFirst(SavedNames saved) throws IOException {
-    ScanStage first = uncut().commanded(commandFor(cells));
+    ScanStage first = uncut().commanded(commandFor(survey));
     long key = Stage.hash(first.stage().identity(), saved.fingerprint());
     Recorded settled =
         stages.decide(
@@ -222,14 +227,14 @@ final class NameScan implements Numbering.Source {
 
   private ScanStage listed() throws IOException {
     if (scan == null) {
-      scan = uncut().commanded(commandFor(cells));
+      scan = uncut().commanded(commandFor(survey));
     }
     return scan;
   }
 
   private ScanStage uncut() throws IOException {
     if (uncut == null) {
-      byte[] command = commandFor(Buckets.ONE);
+      byte[] command = commandFor(Runs.Survey.NONE);
       ScanStage splits =
           before.isPresent()
               ? ScanStage.again(stages, kind, command, files, before.get().splits, location)
@@ -240,29 +245,38 @@ final class NameScan implements Numbering.Source {
   }
 
   private ScanStage.Found read(ScanStage splits) throws IOException {
-    return cells.count() > 1 ? splits.read(cells.count()) : splits.read();
+    int cells = survey.cells().count();
+    return cells > 1 ? splits.read(cells) : splits.read();
   }
 
-  private Buckets pilot() throws IOException {
+  private Runs.Survey pilot() throws IOException {
     int wanted = sizes.cells(uncut().bytes(), stages.placement().workers());
     if (wanted == 1) {
-      return Buckets.ONE;
+      return Runs.Survey.NONE;
     }
     int heads = Math.min(Math.max(MIN_HEADS, sizes.threads()), uncut().scan().splits().size());
-    var shape = new Runs.Shape(sizes, Buckets.ONE, Math.ceilDiv(SAMPLES_PER_CELL * wanted, heads));
+    int sampledBytes =
+        Math.clamp(uncut().bytes() / BYTES_PER_SAMPLED_BYTE, MIN_SAMPLED_BYTES, MAX_SAMPLED_BYTES);
+    var shape =
+        new Runs.Shape(
+            sizes,
+            Runs.Survey.NONE,
+            Math.ceilDiv(SAMPLES_PER_CELL * wanted, heads),
+            sampledBytes / heads);
     Stage pilot =
         uncut()
             .sampled(
                 SAMPLE + kind, Wire.encode(Command.class, new Command(shape, true, form)), heads);
-    List<Buckets.Sample> samples =
+    List<Runs.Summary> found =
         ScanStage.summariesOf(stages, pilot).stream()
-            .flatMap(summary -> Wire.decode(Runs.Summary.class, summary).samples().stream())
+            .map(summary -> Wire.decode(Runs.Summary.class, summary))
             .toList();
-    return Buckets.even(samples, wanted);
+    return new Runs.Survey(
+        Buckets.even(found.stream().flatMap(each -> each.samples().stream()).toList(), wanted),
+        RunCoder.learn(found.stream().flatMap(each -> each.blocks().stream()).toList()).list);
   }
 
-  private byte[] commandFor(Buckets bounds) {
-    var shape = new Runs.Shape(sizes, bounds, sizes.samples());
-    return Wire.encode(Command.class, new Command(shape, false, form));
+  private byte[] commandFor(Runs.Survey found) {
+    return Wire.encode(Command.class, new Command(Runs.Shape.of(sizes, found), false, form));
   }
 }

@@ -32,9 +32,9 @@ final class Numbering {
     /** Each task's, as it was encoded. */
     List<byte[]> summaries() throws IOException;
 
-    /** At whose bounds every run ends a block. */
-    default Buckets cells() {
-      return Buckets.ONE;
+    /** What its runs were written with. */
+    default Runs.Survey survey() {
+      return Runs.Survey.NONE;
     }
 
     /** Whether the batches of {@link #forEachRun} must have the runs in their order. */
@@ -148,8 +148,8 @@ final class Numbering {
     }
     int wanted = sizes.buckets(new Batch(runs).keys() / Math.max(1, runs.size()));
     Buckets.Weighed cut =
-        source.cells().count() > 1
-            ? source.cells().refine(samples)
+        source.survey().cells().count() > 1
+            ? source.survey().cells().refine(samples)
             : Buckets.cut(samples, wanted, runs.size());
     return new Cut(source.stage().version(), inBatches(runs), cut.buckets(), cut.keys());
   }
@@ -195,7 +195,8 @@ final class Numbering {
   }
 
   private Stage withoutInput() {
-    var plan = new MergeBuckets.Plan(command, cut.batches, sizes.oneMachine());
+    var plan =
+        new MergeBuckets.Plan(command, cut.batches, sizes.oneMachine(), source.survey().words());
     return Stage.of(
             MergeBuckets.KIND, Wire.encode(MergeBuckets.Plan.class, plan), cut.buckets.count())
         .identifiedBy(Stage.hash(saved.fingerprint(), Wire.encode(Buckets.class, cut.buckets)));
@@ -206,13 +207,15 @@ final class Numbering {
     Optional<Integer> whole =
         Optional.of(cellOf(bucket))
             .filter(
-                cell -> source.cells().count() > 1 && source.cells().range(cell).isSameAs(range));
+                cell ->
+                    source.survey().cells().count() > 1
+                        && source.survey().cells().range(cell).isSameAs(range));
     return Wire.encode(
         MergeBuckets.Argument.class,
         new MergeBuckets.Argument(range, whole, saved.overlapping(range)));
   }
 
   private int cellOf(int bucket) {
-    return source.cells().of(cut.buckets.lowers().get(bucket));
+    return source.survey().cells().of(cut.buckets.lowers().get(bucket));
   }
 }

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.stream.IntStream;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.Stage;
 import tessera.core.step.TaskThread;
+import tessera.internal.ByteSink;
 import tessera.protocol.Wire;
 
 /**
@@ -16,25 +18,39 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * section INDEXES    a {@link KeyIndex} for each run
- * section keysOf     its {@link Packer} blocks of {@link FrontCoder} entries, each from a whole key on.
+ * section keysOf     its blocks of keys, each from a whole key on: see {@link RunCoder}.
  *                    A block lies in one cell, and is keyed by that and its number
  * section usesOf     what refers to its keys by their positions
  * </pre>
  */
 final class Runs {
-  /** What a task says of its runs: the size of each, and a sample of all. */
-  record Summary(List<Integer> keys, List<Buckets.Sample> samples) {}
+  /**
+   * What a task says of its runs: the size of each, and samples of all.
+   *
+   * @param blocks as {@link FrontCoder} entries
+   */
+  record Summary(List<Integer> keys, List<Buckets.Sample> samples, List<byte[]> blocks) {}
 
   /**
    * How runs are written.
    *
-   * @param cells every run ends a block at each of their bounds
    * @param samples how many of each run's keys go into the summary
+   * @param sampledBytes about how much of its blocks does
    */
-  record Shape(RunSizes sizes, Buckets cells, int samples) {
-    static Shape of(RunSizes sizes) {
-      return new Shape(sizes, Buckets.ONE, sizes.samples());
+  record Shape(RunSizes sizes, Survey survey, int samples, int sampledBytes) {
+    static Shape of(RunSizes sizes, Survey survey) {
+      return new Shape(sizes, survey, sizes.samples(), 0);
     }
+  }
+
+  /**
+   * What a pilot has found.
+   *
+   * @param cells every run ends a block at each of their bounds
+   * @param words the list of a {@link Vocabulary}
+   */
+  record Survey(Buckets cells, byte[] words) {
+    static final Survey NONE = new Survey(Buckets.ONE, Vocabulary.NONE.list);
   }
 
   private static final int INDEXES = 0;
@@ -72,22 +88,35 @@ final class Runs {
     return 2 * run + 1;
   }
 
-  /** Some blocks of each of some runs, as the inputs of a merge. */
-  static List<KeyMerge.Run> open(List<List<Block>> runs, Packer packer) {
-    return runs.stream().map(blocks -> openOne(blocks, packer)).toList();
-  }
+  /** Opens runs for one merge after another, in the same buffers. For one thread. */
+  static final class Reader {
+    private final RunCoder coder;
+    private final List<ByteString> buffers = new ArrayList<>();
 
-  private static KeyMerge.Run openOne(List<Block> blocks, Packer packer) {
-    Iterator<Block> unread = blocks.iterator();
-    int longest = (int) blocks.stream().mapToLong(Block::tag).max().orElse(0);
-    byte[] entries = new byte[longest + ByteString.PADDING];
-    return () -> {
-      if (!unread.hasNext()) {
-        return ByteBuffer.allocate(0);
+    Reader(Packer packer, Vocabulary vocabulary) {
+      coder = new RunCoder(packer, vocabulary);
+    }
+
+    /** Some blocks of each of some runs, as the inputs of a merge. */
+    List<KeyMerge.Run> open(List<List<Block>> runs) {
+      while (buffers.size() < runs.size()) {
+        buffers.add(new ByteString());
       }
-      Block block = unread.next();
-      return ByteBuffer.wrap(packer.read(block, entries), 0, (int) block.tag());
-    };
+      return IntStream.range(0, runs.size())
+          .mapToObj(run -> open(runs.get(run).iterator(), buffers.get(run)))
+          .toList();
+    }
+
+    private KeyMerge.Run open(Iterator<Block> unread, ByteString entries) {
+      return () -> {
+        if (!unread.hasNext()) {
+          return ByteBuffer.allocate(0);
+        }
+        Block block = unread.next();
+        coder.read(block, entries.resize(RunCoder.entryBytesOf(block)));
+        return ByteBuffer.wrap(entries.array(), 0, entries.length());
+      };
+    }
   }
 
   /** Writes one task's runs. */
@@ -102,9 +131,11 @@ final class Runs {
 
     private final Result.Writer output;
     private final Shape shape;
+    private final Vocabulary vocabulary;
     private final boolean numbered;
     private final int task;
-    private final Summary summary = new Summary(new ArrayList<>(), new ArrayList<>());
+    private final Summary summary =
+        new Summary(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
 
     /**
      * @param numbered whether the chunks hold {@link SortKeys#numbered} keys, and not names
@@ -113,6 +144,7 @@ final class Runs {
       this.output = output;
       this.task = task;
       this.shape = shape;
+      vocabulary = new Vocabulary(shape.survey.words);
       this.numbered = numbered;
     }
 
@@ -136,7 +168,8 @@ final class Runs {
 
     private final class Keys implements KeySorter.Visitor {
       private final Packer.Section section;
-      private final Packer packer;
+      private final RunCoder coder;
+      private final Buckets cells = shape.survey.cells;
       private final TaskThread thread;
       private final int blockBytes;
       private final int stride;
@@ -149,12 +182,18 @@ final class Runs {
       private int[] starts = new int[MIN_BLOCK_KEYS];
       private int[] ends = new int[MIN_BLOCK_KEYS];
       private int[] depths = new int[MIN_BLOCK_KEYS];
+      private int[] prefixes = new int[MIN_BLOCK_KEYS];
       private int count;
       private int bytes;
 
       private int lastStart;
       private int lastEnd;
       private int untilSample;
+
+      /** A block is sampled if it has the key that this counts down to. */
+      private long untilSampledBlock = Long.MAX_VALUE;
+
+      private final long blockStride;
 
       private int cell;
 
@@ -165,15 +204,19 @@ final class Runs {
         int keys = chunk.names();
         text = chunk.text();
         section = new Packer.Section(output, keysOf(run), shape.sizes.oneMachine());
-        this.packer = packer;
+        coder = new RunCoder(packer, vocabulary);
         this.thread = thread;
         blockBytes =
-            shape.cells.count() > 1
+            cells.count() > 1 || shape.sampledBytes > 0
                 ? shape.sizes.blockBytesInCells()
                 : shape.sizes.blockBytes(keys);
         stride = keys / shape.samples + 1;
         // Runs of like keys would otherwise all have their samples in the same places.
         untilSample = Math.floorMod(Stage.hash(task, run), stride);
+        blockStride = 1 + (long) keys * blockBytes / 2 / (shape.sampledBytes + 1);
+        if (shape.sampledBytes > 0) {
+          untilSampledBlock = Math.floorMod(Stage.hash(task, run), blockStride);
+        }
       }
 
       @Override
@@ -210,8 +253,8 @@ final class Runs {
       }
 
       private void findCell(int start, int end) {
-        for (; cell + 1 < shape.cells.count(); cell++) {
-          byte[] bound = shape.cells.lowers().get(cell + 1);
+        for (; cell + 1 < cells.count(); cell++) {
+          byte[] bound = cells.lowers().get(cell + 1);
           if (Arrays.compareUnsigned(text, start, end, bound, 0, bound.length) < 0) {
             sharedWithBound = Arrays.mismatch(text, start, end, bound, 0, bound.length);
             return;
@@ -233,23 +276,44 @@ final class Runs {
         starts = Arrays.copyOf(starts, 2 * count);
         ends = Arrays.copyOf(ends, 2 * count);
         depths = Arrays.copyOf(depths, 2 * count);
+        prefixes = new int[2 * count];
       }
 
       private void writeBlock(int keys) {
         thread.checkAborted();
         long number = Block.keyIn(cell, blocks++);
         index.add(number, text, starts[0], depths[0]);
-        block.clear();
         for (int i = 0; i < keys; i++) {
-          int shared = Cuts.shared(depths[i]);
-          block.add(text, starts[i], ends[i], i == 0 ? 0 : shared);
-          bytes -= 2 + ends[i] - starts[i] - shared;
+          prefixes[i] = Cuts.shared(depths[i]);
+          bytes -= 2 + ends[i] - starts[i] - prefixes[i];
         }
-        packer.write(block.bytes, number, number, section);
+        prefixes[0] = 0;
+        store(new RunCoder.Keys(text, starts, ends, prefixes, keys), number);
         count -= keys;
         for (int[] column : List.of(starts, ends, depths)) {
           System.arraycopy(column, keys, column, 0, count);
         }
+      }
+
+      private void store(RunCoder.Keys keys, long number) {
+        boolean packed = section.compresses();
+        ByteSink stored = packed ? coder.pack(keys) : entriesOf(keys);
+        long tag = packed ? coder.tag() : stored.length();
+        output.add(section.number(), number, number, tag, stored.array(), 0, stored.length());
+        untilSampledBlock -= keys.count();
+        if (untilSampledBlock < 0) {
+          untilSampledBlock += blockStride;
+          // A few very long keys would swell the summary.
+          if (entriesOf(keys).length() <= 2 * blockBytes) {
+            summary.blocks.add(block.bytes.toArray());
+          }
+        }
+      }
+
+      private ByteSink entriesOf(RunCoder.Keys keys) {
+        block.clear();
+        keys.addTo(block);
+        return block.bytes;
       }
     }
   }

@@ -15,6 +15,9 @@ public final class Bytes {
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
+  private static final VarHandle CHARS =
+      MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
   private Bytes() {}
 
   public static long getLong(byte[] bytes, int at) {
@@ -31,6 +34,15 @@ public final class Bytes {
 
   public static void putInt(byte[] bytes, int at, int value) {
     INTS.set(bytes, at, value);
+  }
+
+  public static int getChar(byte[] bytes, int at) {
+    return (char) CHARS.get(bytes, at);
+  }
+
+  /** Writes the lowest 16 bits. */
+  public static void putChar(byte[] bytes, int at, int value) {
+    CHARS.set(bytes, at, (char) value);
   }
 
   /** The CRC-32C of the first {@code length} bytes. */

@@ -1,0 +1,210 @@
+package tessera.graph.names;
+
+import tessera.formats.records.ShortStrings;
+import tessera.internal.ByteSink;
+import tessera.protocol.encoding.Bytes;
+
+/**
+ * Replaces the words of a {@link Vocabulary} in a text, and puts them back. For one thread.
+ *
+ * <p>The text is cut after each byte of ASCII that is no letter or digit, roughly, and wherever the
+ * caller marks. What lies between two replaced words is a <em>gap</em>. The result is three
+ * streams:
+ *
+ * <pre>
+ * codes      two bytes for each word: its code, and in the lowest bit whether a gap precedes it
+ * gaps       a byte for each of those: its length. A longer one is cut by empty words
+ * literals   the bytes of the gaps, and what follows the last word
+ * </pre>
+ *
+ * Each pass is a loop over the whole text, with hardly a branch that depends on it.
+ */
+final class WordCoder {
+  private static final int STRIDE = Long.SIZE;
+  private static final long ONES = 0x0101010101010101L;
+  private static final int MAX_GAP = 255;
+
+  /** A gap of up to so many bytes is copied without a branch. */
+  private static final int SHORT_GAP = 2 * Long.BYTES;
+
+  /** The ends of so many pieces are written for each stride, whether it has them or not. */
+  private static final int USUAL_PIECES = 12;
+
+  final ByteSink codes = new ByteSink(0);
+  final ByteSink gaps = new ByteSink(0);
+  final ByteSink literals = new ByteSink(0);
+
+  private final Vocabulary vocabulary;
+
+  /** Where the first piece starts, and then where each ends. */
+  private int[] bounds = {};
+
+  /** Of each piece. */
+  private int[] found = {};
+
+  // Of each gap.
+  private int[] gapStarts = {};
+  private int[] gapEnds = {};
+
+  WordCoder(Vocabulary vocabulary) {
+    this.vocabulary = vocabulary;
+  }
+
+  /**
+   * Sets the three streams.
+   *
+   * @param text is padded
+   * @param marks a bit for each byte after which to cut, which must include the last
+   */
+  void encode(byte[] text, int length, long[] marks) {
+    codes.clear();
+    gaps.clear();
+    literals.clear();
+    int coded = 0;
+    if (!vocabulary.isEmpty()) {
+      int pieces = cut(text, length, marks);
+      lookUp(text, pieces);
+      int count = writeCodes(pieces);
+      writeGaps(text, count);
+      coded = gapStarts[count];
+    }
+    literals.write(text, coded, length - coded);
+  }
+
+  /** Adds the words that {@link #encode} would look for. */
+  void count(byte[] text, int length, long[] marks, Vocabulary.Counts counts) {
+    int pieces = cut(text, length, marks);
+    int words = 0;
+    for (int piece = 0; piece < pieces; piece++) {
+      gapStarts[words] = bounds[piece];
+      gapEnds[words] = bounds[piece + 1];
+      int bytes = bounds[piece + 1] - bounds[piece];
+      words += bytes >= Vocabulary.MIN_WORD_BYTES && bytes <= Vocabulary.MAX_WORD_BYTES ? 1 : 0;
+    }
+    counts.add(text, gapStarts, gapEnds, words);
+  }
+
+  /**
+   * Writes the text from the start of a padded array.
+   *
+   * @param coded has the codes in a range, and is padded
+   * @param rest has the literals from its start and then the gaps, and is padded
+   */
+  void decode(byte[] coded, int from, int to, byte[] rest, int literalBytes, byte[] text) {
+    int at = 0;
+    int literal = 0;
+    int nextGap = literalBytes;
+    for (int next = from; next < to; next += Character.BYTES) {
+      int code = Bytes.getChar(coded, next);
+      int gap = rest[nextGap] & 0xff & -(code & 1);
+      nextGap += code & 1;
+      copyGap(rest, literal, text, at, gap);
+      literal += gap;
+      at = vocabulary.spell(code >>> 1, text, at + gap);
+    }
+    System.arraycopy(rest, literal, text, at, literalBytes - literal);
+  }
+
+  /** Returns how many pieces there are. */
+  private int cut(byte[] text, int length, long[] marks) {
+    if (bounds.length < length + 2 * STRIDE) {
+      bounds = new int[length + length / 2 + 2 * STRIDE];
+      found = new int[bounds.length];
+      gapStarts = new int[bounds.length];
+      gapEnds = new int[bounds.length];
+    }
+    int next = 1;
+    for (int at = 0; at < length; at += STRIDE) {
+      long ends = separatorsOfStride(text, at) | marks[at / STRIDE];
+      next = addBounds(ends & (-1L >>> Math.max(0, at + STRIDE - length)), at + 1, next);
+    }
+    return next - 1;
+  }
+
+  private static long separatorsOfStride(byte[] text, int at) {
+    long all = 0;
+    for (int i = 0; i < STRIDE; i += Long.BYTES) {
+      long word = Bytes.getLong(text, at + i);
+      long low = word & (ONES * 0x7f);
+      long digit = (low + ONES * (0x80 - '0')) & ~(low + ONES * (0x7f - '9'));
+      long letter = (word << 1) & ((low ^ (ONES * '_')) + ONES * 0x7f);
+      all |= ByteString.highBits(~(digit | letter | word)) << i;
+    }
+    return all;
+  }
+
+  private int addBounds(long ends, int offset, int first) {
+    int[] into = bounds;
+    long rest = ends;
+    for (int i = 0; i < USUAL_PIECES; i++, rest &= rest - 1) {
+      into[first + i] = offset + Long.numberOfTrailingZeros(rest);
+    }
+    for (int next = first + USUAL_PIECES; rest != 0; rest &= rest - 1) {
+      into[next++] = offset + Long.numberOfTrailingZeros(rest);
+    }
+    return first + Long.bitCount(ends);
+  }
+
+  private void lookUp(byte[] text, int pieces) {
+    int[] ends = bounds;
+    int[] into = found;
+    Vocabulary words = vocabulary;
+    for (int piece = 0; piece < pieces; piece++) {
+      into[piece] = words.codeOf(text, ends[piece], ends[piece + 1] - ends[piece]);
+    }
+  }
+
+  /**
+   * Lists the gaps, and returns how many there are. The start of one more is the end of the last
+   * word. Everything is written for each piece, and kept where it counts.
+   */
+  private int writeCodes(int pieces) {
+    codes.reserve(Character.BYTES * (bounds[pieces] / MAX_GAP + pieces + 1));
+    byte[] into = codes.array();
+    int at = 0;
+    int count = 0;
+    int coded = 0;
+    for (int piece = 0; piece < pieces; piece++) {
+      int start = bounds[piece];
+      int isWord = -found[piece] >> 31;
+      for (; ((start - coded) & isWord) > MAX_GAP; coded += MAX_GAP, at += Character.BYTES) {
+        Bytes.putChar(into, at, 1);
+        gapStarts[count] = coded;
+        gapEnds[count++] = coded + MAX_GAP;
+      }
+      int hasGap = (coded - start) >>> 31;
+      Bytes.putChar(into, at, found[piece] << 1 | hasGap);
+      gapStarts[count] = coded;
+      gapEnds[count] = start;
+      at += isWord & Character.BYTES;
+      count += isWord & hasGap;
+      coded += isWord & (bounds[piece + 1] - coded);
+    }
+    gapStarts[count] = coded;
+    codes.truncate(at);
+    return count;
+  }
+
+  private void writeGaps(byte[] text, int count) {
+    gaps.reserve(count);
+    literals.reserve(gapStarts[count] + ShortStrings.PADDING);
+    byte[] lengths = gaps.array();
+    byte[] into = literals.array();
+    int at = 0;
+    for (int gap = 0; gap < count; gap++) {
+      int length = gapEnds[gap] - gapStarts[gap];
+      lengths[gap] = (byte) length;
+      ShortStrings.copy(text, gapStarts[gap], into, at, length);
+      at += length;
+    }
+    literals.truncate(at);
+  }
+
+  private static void copyGap(byte[] from, int start, byte[] to, int at, int length) {
+    Bytes.putLong(to, at, Bytes.getLong(from, start));
+    Bytes.putLong(to, at + Long.BYTES, Bytes.getLong(from, start + Long.BYTES));
+    if (length > SHORT_GAP) {
+      ShortStrings.copy(from, start, to, at, length);
+    }
+  }
+}
