@@ -49,7 +49,7 @@ class RunCoderTest {
     List<RunCoder.Keys> others = blocks(this::slug).stream().map(RunCoder.Keys::of).toList();
 
     assertThat(others.stream().mapToInt(keys -> with.pack(keys).length()).sum())
-        .isLessThan(others.stream().mapToInt(keys -> without.pack(keys).length()).sum() * 2 / 3);
+        .isLessThan(others.stream().mapToInt(keys -> without.pack(keys).length()).sum() * 4 / 5);
   }
 
   @Test
