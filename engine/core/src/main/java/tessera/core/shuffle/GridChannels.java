@@ -147,6 +147,15 @@ final class GridChannels {
       return length;
     }
 
+    /** Sends a worker's batch unless it is small, or a relay's, which messages for others fill. */
+    void flush(long step, int destination) {
+      Payload batch = batches[destination];
+      if (grid.isDirect() && batch != null && batch.length() > context.smallBatchBytes()) {
+        batches[destination] = null;
+        outputs[destination].send(step, batch);
+      }
+    }
+
     /** Takes what has gathered for a neighbour. */
     @Nullable Payload take(int neighbour) {
       Payload batch = batches[neighbour];

@@ -263,6 +263,11 @@ public final class StepThreads implements TaskThreads {
     }
 
     @Override
+    public void flush(int worker) {
+      batches.get(index).flush(step, worker);
+    }
+
+    @Override
     public CompletableFuture<byte[]> ask(int worker, byte[] request) {
       return remoteReads.ask(worker, request);
     }

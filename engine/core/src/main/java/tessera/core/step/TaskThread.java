@@ -27,6 +27,12 @@ public interface TaskThread {
   void send();
 
   /**
+   * Says that this thread will have nothing more for a worker for a while, so that its messages can
+   * travel now. May wait as {@link #message} does.
+   */
+  default void flush(int worker) {}
+
+  /**
    * Sends a read request for another worker's frozen tables. Pass the future to {@link #await};
    * several may be outstanding.
    */

@@ -5,14 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import tessera.api.Lifetime;
 import tessera.api.Merge;
 import tessera.api.Violation;
+import tessera.core.table.dense.DenseKeys;
 import tessera.core.table.dense.DensePartition;
 import tessera.core.table.dense.DenseValues;
 import tessera.core.table.dense.KeySubset;
@@ -21,6 +23,23 @@ import tessera.core.table.primitive.Merger;
 /** A dense partition that is narrow in some rounds is like one that never is. */
 class NarrowVersionsTest {
   private static final int KEYS = 300;
+
+  private record Keys(KeySubset subset) implements DenseKeys {
+    @Override
+    public int count() {
+      return KEYS;
+    }
+
+    @Override
+    public long id(int index) {
+      return index;
+    }
+
+    @Override
+    public int indexOf(long key) {
+      return (int) key;
+    }
+  }
 
   private final Random random = new Random(1);
   private final int[] members =
@@ -41,7 +60,7 @@ class NarrowVersionsTest {
         }
         tested.commit();
         wide.commit();
-        DenseValues values = tested.frozenValues(random.nextBoolean() ? subset : null);
+        DenseValues values = tested.frozenValues(random.nextBoolean());
         narrowRounds += values.subset() == null ? 0 : 1;
         assertThat(
                 IntStream.range(0, KEYS)
@@ -49,7 +68,10 @@ class NarrowVersionsTest {
                     .toArray())
             .isEqualTo(wide.frozen());
         byte[] segment = save(tested);
-        assertThat(segment).isEqualTo(save(wide));
+        DensePartition restored = dense(merger);
+        restored.restore(new ByteArrayInputStream(segment));
+        assertThat(restored.frozen()).isEqualTo(wide.frozen());
+        assertThat(changedKeys(restored)).isEqualTo(changedKeys(wide));
         switch (random.nextInt(12)) {
           case 0 -> assertThat(tested.frozen()).isEqualTo(wide.frozen());
           case 1 -> tested.restore(new ByteArrayInputStream(segment));
@@ -68,7 +90,7 @@ class NarrowVersionsTest {
   @Test
   void aWriteOutsideTheAnnouncedSubsetFailsTheRound() {
     DensePartition partition = dense(Merger.ofLongs("tested", Merge.sum()));
-    partition.expectWrites(subset);
+    partition.expectWrites(true);
     int other =
         IntStream.range(0, KEYS)
             .filter(i -> Arrays.binarySearch(members, i) < 0)
@@ -89,7 +111,7 @@ class NarrowVersionsTest {
       tested.keep();
       wide.keep();
     } else {
-      tested.expectWrites(kind == 2 ? null : subset);
+      tested.expectWrites(kind != 2);
       if (sums && kind % 2 == 0) {
         tested.addFrozen();
         wide.addFrozen();
@@ -106,15 +128,20 @@ class NarrowVersionsTest {
     }
   }
 
+  private static List<Long> changedKeys(DensePartition partition) {
+    List<Long> keys = new ArrayList<>();
+    partition.forEachChanged((key, _, _) -> keys.add(key));
+    return keys;
+  }
+
   private static byte[] save(DensePartition partition) {
     SavedChain chain = new SavedChain();
     chain.save(partition.snapshot(0, 0));
     return chain.segments.getFirst();
   }
 
-  private static DensePartition dense(Merger merger) {
-    ListedKeys ids = new ListedKeys(LongStream.range(0, KEYS).toArray());
-    return new DensePartition("tested", ids, merger, 1, Lifetime.ROUND);
+  private DensePartition dense(Merger merger) {
+    return new DensePartition("tested", new Keys(subset), merger, 1, Lifetime.ROUND);
   }
 
   private static KeySubset subsetOf(int[] members) {

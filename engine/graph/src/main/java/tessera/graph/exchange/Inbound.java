@@ -179,10 +179,7 @@ public final class Inbound {
 
   /** Must precede the merging of values that have this reach. */
   void expectWrites(int partition, Reach reach) {
-    table
-        .dense(partition)
-        .expectWrites(
-            reach == Reach.SOURCES ? graph.partition(partition).vertices().sources() : null);
+    table.dense(partition).expectWrites(reach == Reach.SOURCES);
   }
 
   /** For a round whose result would depend on whether changes or whole values travel. */

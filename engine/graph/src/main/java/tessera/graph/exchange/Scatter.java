@@ -255,6 +255,10 @@ public final class Scatter {
       outbound.send(identity, route, totals, from, thread);
       from += route.values();
     }
+    // On a wide cluster a round fills no batch, so the links would be idle until all was summed.
+    bin.block
+        .routes()
+        .forEach(route -> thread.flush(outbound.placement.ownerOf(route.partition())));
   }
 
   private void sendPopular(TaskThread thread) {

@@ -15,8 +15,12 @@ public record GroupFiles(LocalFile routes, LocalFile edges, LocalFile seldomRead
   /** Empty files, of which about so many bytes may stay on the heap. */
   public static GroupFiles create(LocalFiles files, long expectedBytes, long heapBytes) {
     if (expectedBytes > heapBytes) {
+      // A crawl takes under half of what is expected. The routes come last, when a load's buffers
+      // are free, so their quarter is lent meanwhile. If all is too much, this goes to the disk
+      // first.
+      long seldomRead = expectedBytes <= 2 * heapBytes ? heapBytes / 4 : 0;
       return new GroupFiles(
-          files.create(heapBytes / 4), files.create(heapBytes / 4 * 3), files.create());
+          files.create(heapBytes / 4), files.create(heapBytes / 4 * 3), files.create(seldomRead));
     }
     // The expectation may be far too low, if there are nearly as many keys as edges.
     List<LocalFile> shared = files.createSharing(3, heapBytes);

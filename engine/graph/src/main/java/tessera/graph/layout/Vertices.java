@@ -94,7 +94,8 @@ public final class Vertices extends IdIndex {
   }
 
   /** The vertices that have edges. */
-  public KeySubset sources() {
+  @Override
+  public KeySubset subset() {
     return sourceSubset;
   }
 

@@ -23,12 +23,12 @@ final class VertexColumn {
   private int batched;
   private long batchMagnitude;
 
-  VertexColumn(NumberTable table, KernelRun run, @Nullable KeySubset visited) {
+  VertexColumn(NumberTable table, KernelRun run, boolean sourcesOnly) {
     this.run = run;
     this.table = table;
 
     merger = table.merger();
-    DenseValues values = run.frozenValues(table, visited);
+    DenseValues values = run.frozenValues(table, sourcesOnly);
     frozen = values.array();
     subset = values.subset();
   }

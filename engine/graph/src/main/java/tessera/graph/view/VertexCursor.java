@@ -41,9 +41,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
       if (table.declaration() instanceof RowTable<?> rows) {
         rowsByTable[table.index()] = new VertexRows<>(rows, vertices, run);
       } else {
-        byTable[table.index()] =
-            new VertexColumn(
-                numbers, run, scope == Graph.Scope.SOURCES ? vertices.sources() : null);
+        byTable[table.index()] = new VertexColumn(numbers, run, scope == Graph.Scope.SOURCES);
       }
     }
   }

@@ -70,10 +70,10 @@ class PlantedBugsTest {
               "values[i] = value; predicted[start + i] = (float) (value / 2);",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
-              "a checkpoint of the sources' totals that begins each word with the wrong one",
+              "a checkpoint of the sources' totals that lacks the last few",
               "core/table/dense/DenseChain",
-              "int position = first;",
-              "int position = first - 1;",
+              "Math.ceilDiv(narrow.length, Long.SIZE)",
+              "narrow.length / Long.SIZE",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
               "a receiver that takes a route's first total for all of them",
@@ -232,7 +232,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "a restore that skips a dense table",
               "core/table/dense/DensePartition",
-              "DenseChain.read(segment, frozen, changed, lifetime);",
+              "chain.read(segment, frozen::restorable, changed, exceptions);",
               "",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(

@@ -8,8 +8,8 @@ import tessera.core.step.TaskThread;
 import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.access.ThreadContext;
+import tessera.core.table.dense.DensePartition;
 import tessera.core.table.dense.DenseValues;
-import tessera.core.table.dense.KeySubset;
 import tessera.protocol.Placement;
 
 /** One run of a kernel on one partition: what its views work with, and whether they still may. */
@@ -140,11 +140,11 @@ public final class KernelRun {
     return rival instanceof Borrowed loan ? loan.values(table) : table.dense(partition).frozen();
   }
 
-  /** The same in the form that they have, for a caller that expects to read these keys, or all. */
-  public DenseValues frozenValues(NumberTable table, @Nullable KeySubset expected) {
+  /** The same, as {@link DensePartition#frozenValues}. */
+  public DenseValues frozenValues(NumberTable table, boolean inSubset) {
     return rival instanceof Borrowed loan
         ? DenseValues.wide(loan.values(table))
-        : table.dense(partition).frozenValues(expected);
+        : table.dense(partition).frozenValues(inSubset);
   }
 
   public int partition() {

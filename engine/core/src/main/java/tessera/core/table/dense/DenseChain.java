@@ -3,6 +3,7 @@ package tessera.core.table.dense;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.partition.Segment;
@@ -14,7 +15,8 @@ import tessera.protocol.WireException;
  *
  * <p>A segment is the number of elements, a list of blocks with values, and a list of blocks that
  * only name what the last round changed. A block is a bitmap word's place, the word, and a {@link
- * PackedBlock} of the elements that it names.
+ * PackedBlock} of the elements that it names. Since format 11, a {@linkplain DenseValues narrow}
+ * version is saved by position, and its segment is known by having fewer elements.
  */
 final class DenseChain {
   private static final int MAX_SEGMENTS = 128;
@@ -75,21 +77,27 @@ final class DenseChain {
     }
     Arrays.fill(unsaved, 0);
     segments = whole ? 1 : segments + 1;
-    return segmentOf(DenseValues.wide(values), values.length, whole, pinnedChanges);
+    return segmentOf(values, whole, pinnedChanges);
   }
 
   /**
    * The only segment of a table of one round. The exceptions take the place of the changes, and
    * must not change.
    */
-  Segment replaceWith(DenseValues values, int length, long[] elements, long[] exceptions) {
+  Segment replaceWith(long[] values, long[] elements, long[] exceptions) {
     System.arraycopy(elements, 0, pinnedElements, 0, elements.length);
-    return segmentOf(values, length, true, exceptions);
+    return segmentOf(values, true, exceptions);
   }
 
-  private Segment segmentOf(DenseValues values, int length, boolean whole, long[] changes) {
-    PackedSegment segment =
-        new PackedSegment(() -> new Packer(values, length, whole, changes), whole);
+  /** The same for a narrow version, which has no exceptions. */
+  Segment replaceWith(long[] narrow) {
+    Arrays.fill(pinnedElements, 0);
+    Arrays.fill(pinnedElements, 0, Math.ceilDiv(narrow.length, Long.SIZE), -1);
+    return segmentOf(narrow, true, new long[0]);
+  }
+
+  private Segment segmentOf(long[] values, boolean whole, long[] changes) {
+    PackedSegment segment = new PackedSegment(() -> new Packer(values, whole, changes), whole);
     latest = segment;
     return new Segment(whole ? Integer.MAX_VALUE : 0, 0, segment, segment::release);
   }
@@ -102,7 +110,6 @@ final class DenseChain {
   /** One pass over a segment's two lists. */
   private final class Packer implements PackedSegment.Packer {
     private final long[] values;
-    private final @Nullable KeySubset subset;
     private final boolean whole;
     private final long[] changes;
     private final long[] block = new long[Long.SIZE];
@@ -111,13 +118,12 @@ final class DenseChain {
     private int word;
     private int previous = -1;
 
-    Packer(DenseValues version, int length, boolean whole, long[] changes) {
-      values = version.array();
-      subset = version.subset();
+    Packer(long[] values, boolean whole, long[] changes) {
+      this.values = values;
       this.whole = whole;
       this.changes = changes;
-      out = new BitOutput(whole ? length : 256);
-      out.writeSized(length);
+      out = new BitOutput(whole ? values.length : 256);
+      out.writeSized(values.length);
     }
 
     @Override
@@ -162,8 +168,6 @@ final class DenseChain {
     private long changesOrValues(boolean withValues) {
       if (!withValues) {
         return changes[word];
-      } else if (subset != null) {
-        return gatherNarrow(values, subset.firstIn(word), subset.word(word), block);
       }
       return gather(values, word, whole ? present(values, word) : pinnedElements[word], block);
     }
@@ -197,22 +201,6 @@ final class DenseChain {
     return elements;
   }
 
-  /** Returns those of the members that are not the identity. */
-  private long gatherNarrow(long[] values, int first, long members, long[] block) {
-    long elements = 0;
-    int count = 0;
-    int position = first;
-    for (long rest = members; rest != 0; rest &= rest - 1) {
-      long value = values[position++];
-      long difference = value ^ identity;
-      long isPresent = (difference | -difference) >> 63;
-      block[count] = value;
-      count -= (int) isPresent;
-      elements |= Long.lowestOneBit(rest) & isPresent;
-    }
-    return elements;
-  }
-
   private static void writeWord(int skipped, long elements, BitOutput out) {
     out.writeFlag(true);
     out.writeSized(skipped);
@@ -222,11 +210,17 @@ final class DenseChain {
     }
   }
 
-  /** Applies a segment to a partition's values and sets a bitmap from each of its two lists. */
-  void read(InputStream segment, long[] values, long[] saved, long[] changed) throws IOException {
+  /**
+   * Applies a segment to a partition's values and sets a bitmap from each of its two lists.
+   *
+   * @param arrays gives the values for a segment of so many elements, if it can be the partition's
+   */
+  void read(InputStream segment, LongFunction<long[]> arrays, long[] saved, long[] changed)
+      throws IOException {
     BitInput in = new BitInput(segment);
     in.refill();
     long length = in.readSized();
+    long[] values = arrays.apply(length);
     if (length != values.length) {
       throw new WireException("a segment holds " + length + " values, not " + values.length);
     }

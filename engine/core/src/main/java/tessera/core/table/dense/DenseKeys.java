@@ -1,5 +1,7 @@
 package tessera.core.table.dense;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * One partition's keys, indexed from 0 in unsigned order. No other partition has a key between its
  * first and its last. They never change, and any thread may read them.
@@ -18,5 +20,10 @@ public interface DenseKeys {
     for (int i = 0; i < count; i++) {
       indexes[i] = indexOf(keys[i]);
     }
+  }
+
+  /** The keys to which a round may confine itself, if there are such. Always the same object. */
+  default @Nullable KeySubset subset() {
+    return null;
   }
 }

@@ -91,8 +91,8 @@ public final class DensePartition implements NumberPartition {
     firstKey = ownKeys.count() == 0 ? 0 : ownKeys.id(0);
     keySpan = ownKeys.count() == 0 ? 0 : ownKeys.id(ownKeys.count() - 1) - firstKey;
     elements = ownKeys.count() * width;
-    frozen = new DenseVersion(elements, merger.identity());
-    pending = new DenseVersion(elements, merger.identity());
+    frozen = new DenseVersion(elements, ownKeys.subset(), merger.identity());
+    pending = new DenseVersion(elements, ownKeys.subset(), merger.identity());
     touched = new long[Math.ceilDiv(elements, Long.SIZE)];
     changed = new long[touched.length];
     chain = new DenseChain(merger.identity(), touched.length);
@@ -119,10 +119,10 @@ public final class DensePartition implements NumberPartition {
   /**
    * The same in the form that they have.
    *
-   * @param expected the keys that the caller will read, if not all
+   * @param inSubset whether the caller expects to read only the {@link DenseKeys#subset}
    */
-  public DenseValues frozenValues(@Nullable KeySubset expected) {
-    return frozen.values(expected != null && narrowingPays(expected) ? expected : null);
+  public DenseValues frozenValues(boolean inSubset) {
+    return frozen.values(inSubset && narrowingPays());
   }
 
   /**
@@ -135,15 +135,14 @@ public final class DensePartition implements NumberPartition {
   }
 
   /**
-   * Announces writes through {@link #pendingValues}. If those to a subset come first in a round,
-   * the pending version may become narrow, so that the round passes over no other key's value.
-   *
-   * @param subset null if they may be to any key
+   * Announces writes through {@link #pendingValues}. If those to the {@link DenseKeys#subset} come
+   * first in a round, the pending version may become narrow, so that the round passes over no other
+   * key's value.
    */
-  public synchronized void expectWrites(@Nullable KeySubset subset) {
-    if (!begun && subset != null && narrowingPays(subset)) {
-      pending.narrowTo(subset);
-    } else if (!pending.isWide() && (subset == null || !pending.isNarrowTo(subset))) {
+  public synchronized void expectWrites(boolean inSubset) {
+    if (!begun && inSubset && narrowingPays()) {
+      pending.narrow();
+    } else if (!pending.isWide() && !(inSubset && pending.isNarrow())) {
       var _ = pending.writableWide();
     }
     begun = true;
@@ -156,8 +155,9 @@ public final class DensePartition implements NumberPartition {
   }
 
   /** A job that keeps needing wide arrays would only allocate them again and again. */
-  private boolean narrowingPays(KeySubset subset) {
-    return lifetime == Lifetime.ROUND
+  private boolean narrowingPays() {
+    return ownKeys.subset() instanceof KeySubset subset
+        && lifetime == Lifetime.ROUND
         && width == 1
         && subset.positions() <= elements / 2
         && frozen.widenings() + pending.widenings() <= MAX_WIDENINGS;
@@ -572,13 +572,11 @@ public final class DensePartition implements NumberPartition {
     if (onlyKept) {
       long[] present = new long[changed.length];
       Arrays.setAll(present, this::present);
-      return chain
-          .replaceWith(frozen.values(null), elements, changed, present)
-          .asSnapshot(table, partition);
+      return chain.replaceWith(frozen(), changed, present).asSnapshot(table, partition);
+    } else if (frozen.isNarrow() && exceptions.length == 0) {
+      return chain.replaceWith(frozen.values(true).array()).asSnapshot(table, partition);
     }
-    return chain
-        .replaceWith(frozen.values(null), elements, changed, exceptions)
-        .asSnapshot(table, partition);
+    return chain.replaceWith(frozen(), changed, exceptions).asSnapshot(table, partition);
   }
 
   @Override
@@ -589,13 +587,16 @@ public final class DensePartition implements NumberPartition {
 
   @Override
   public synchronized void restore(InputStream segment) throws IOException {
-    long[] values = frozen.restorable();
     if (lifetime == Lifetime.JOB) {
-      chain.read(segment, values, new long[changed.length], changed);
-    } else {
-      onlyKept = false;
-      exceptions = new long[changed.length];
-      chain.read(segment, values, changed, exceptions);
+      chain.read(segment, _ -> frozen.writableWide(), new long[changed.length], changed);
+      return;
+    }
+    onlyKept = false;
+    exceptions = new long[changed.length];
+    chain.read(segment, frozen::restorable, changed, exceptions);
+    if (frozen.isNarrow()) {
+      exceptions = NONE;
+      setAll(changed);
     }
   }
 

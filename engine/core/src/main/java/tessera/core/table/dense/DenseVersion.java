@@ -1,6 +1,7 @@
 package tessera.core.table.dense;
 
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
 
@@ -9,7 +10,7 @@ import tessera.api.Violation;
  * Writers hold the partition's monitor.
  *
  * <pre>
- * empty, with no array --is written within a subset--> narrow
+ * empty, with no array --is written within the subset--> narrow
  * empty or narrow --is written anywhere--> wide
  * narrow --is read as a wide array--> narrow, with a wide copy
  * any --is discarded--> stale: all is the identity, but the arrays do not say so yet
@@ -17,14 +18,16 @@ import tessera.api.Violation;
  */
 final class DenseVersion {
   private final int elements;
+  private final @Nullable KeySubset subset;
   private final long identity;
   private volatile long @Nullable [] wide;
-  private @Nullable DenseValues narrow;
+  private long @Nullable [] narrow;
   private boolean stale;
   private volatile int widenings;
 
-  DenseVersion(int elements, long identity) {
+  DenseVersion(int elements, @Nullable KeySubset subset, long identity) {
     this.elements = elements;
+    this.subset = subset;
     this.identity = identity;
   }
 
@@ -37,8 +40,8 @@ final class DenseVersion {
     return narrow == null && wide != null;
   }
 
-  boolean isNarrowTo(KeySubset subset) {
-    return narrow != null && narrow.subset() == subset;
+  boolean isNarrow() {
+    return narrow != null;
   }
 
   /** For reading, by element. */
@@ -51,8 +54,8 @@ final class DenseVersion {
     long[] values = wide;
     if (values == null) {
       values = newArray(elements);
-      if (narrow instanceof DenseValues(long[] array, KeySubset subset) && subset != null) {
-        subset.copyTo(values, array);
+      if (narrow != null) {
+        subset().copyTo(values, narrow);
       }
       widenings = widenings + 1;
       wide = values;
@@ -60,12 +63,12 @@ final class DenseVersion {
     return values;
   }
 
-  /** For reading, in the form that it has. An empty one becomes narrow if it is given a subset. */
-  synchronized DenseValues values(@Nullable KeySubset ifEmpty) {
-    if (narrow == null && wide == null && ifEmpty != null) {
-      narrow = new DenseValues(newArray(ifEmpty.positions()), ifEmpty);
+  /** For reading, in the form that it has. */
+  synchronized DenseValues values(boolean narrowIfEmpty) {
+    if (narrow == null && wide == null && narrowIfEmpty) {
+      narrow = newArray(subset().positions());
     }
-    return narrow != null ? narrow : DenseValues.wide(wide());
+    return narrow != null ? new DenseValues(narrow, subset) : DenseValues.wide(wide());
   }
 
   /** For writing anywhere. */
@@ -81,30 +84,29 @@ final class DenseVersion {
   /** For writing, in the form that it has. */
   DenseValues writable() {
     clearIfStale();
-    return narrow != null ? narrow : DenseValues.wide(wide());
+    return values(false);
   }
 
   /** Only while all is the identity. */
-  void narrowTo(KeySubset subset) {
+  void narrow() {
     wide = null;
-    if (!isNarrowTo(subset)) {
-      narrow = new DenseValues(newArray(subset.positions()), subset);
+    if (narrow == null) {
+      narrow = newArray(subset().positions());
       stale = false;
     }
   }
 
-  /** For a sum. It stays narrow if the other is narrow in the same way. */
+  /** For a sum. It stays narrow if the other is. */
   void add(DenseVersion other) {
-    DenseValues added = other.values(null);
+    DenseValues added = other.values(isNarrow());
     long[] from = added.array();
-    if (added.subset() != (narrow == null ? null : narrow.subset())) {
-      if (added.subset() instanceof KeySubset subset) {
-        subset.addTo(writableWide(), from);
-        return;
-      }
+    if (added.subset() != null && narrow == null) {
+      subset().addTo(writableWide(), from);
+      return;
+    } else if (added.subset() == null && narrow != null) {
       var _ = writableWide();
     }
-    long[] into = narrow != null ? narrow.array() : wide();
+    long[] into = narrow != null ? narrow : wide();
     if (stale) {
       System.arraycopy(from, 0, into, 0, from.length);
     } else {
@@ -137,20 +139,29 @@ final class DenseVersion {
   /** Makes it readable. */
   void endWriting() {
     clearIfStale();
-    if (narrow != null && narrow.array()[0] != identity) {
+    if (narrow != null && narrow[0] != identity) {
       throw new Violation("a value was merged into a key outside the round's subset");
     }
   }
 
-  /** For writing a saved version, which says nothing about the rounds to come. */
-  long[] restorable() {
-    long[] values = writableWide();
+  /** For writing a saved version of so many values. It says nothing about the rounds to come. */
+  long[] restorable(long length) {
+    discard();
+    if (subset != null && length == subset.positions() && length != elements) {
+      narrow();
+    } else {
+      var _ = writableWide();
+    }
     widenings = 0;
-    return values;
+    return writable().array();
+  }
+
+  private KeySubset subset() {
+    return Objects.requireNonNull(subset);
   }
 
   private void clearIfStale() {
-    long[] values = narrow != null ? narrow.array() : wide;
+    long[] values = narrow != null ? narrow : wide;
     if (stale && values != null) {
       Arrays.fill(values, identity);
     }

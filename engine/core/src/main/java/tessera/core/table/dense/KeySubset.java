@@ -35,10 +35,6 @@ public final class KeySubset {
     return before[word] + 1;
   }
 
-  long word(int word) {
-    return words[word];
-  }
-
   /** Adds values by position to values by key index. */
   void addTo(long[] byIndex, long[] byPosition) {
     for (int word = 0, position = 1; word < words.length; word++) {
