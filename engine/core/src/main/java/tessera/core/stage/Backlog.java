@@ -324,6 +324,14 @@ final class Backlog {
     return share.tasks.stream().map(Unclaimed::entry).filter(each -> each.part == part).toList();
   }
 
+  /** Any of these tasks of a stage that this worker has yet to begin, and that was not stolen. */
+  synchronized Optional<Entry> unclaimedOf(int part, List<Integer> tasks) {
+    return unclaimed.stream()
+        .map(Unclaimed::entry)
+        .filter(each -> each.part == part && tasks.contains(each.task))
+        .findFirst();
+  }
+
   /** The stage of a task that is running here. */
   synchronized Optional<Integer> runningPart() {
     return running.stream().findFirst().map(run -> run.entry.part);

@@ -53,6 +53,8 @@ final class RunStep implements Step {
   private final int worker;
   private final Sources sources;
   private final StepReads reads;
+  private final Optional<StageRunner.Sequel> sequel;
+  private volatile boolean inSequel;
 
   /** By part. */
   private final List<Optional<Collector>> collectors;
@@ -62,7 +64,7 @@ final class RunStep implements Step {
 
   private final Queue<Holding> made = new ConcurrentLinkedQueue<>();
 
-  /** Those of them that go to the store only once the step no longer needs the link. */
+  /** Those of them that go to the store only once this worker's tasks no longer need the link. */
   private final Queue<Backlog.Entry> storedLast = new ConcurrentLinkedQueue<>();
 
   private final StepCosts costs = new StepCosts();
@@ -96,6 +98,7 @@ final class RunStep implements Step {
     this.worker = worker;
     machine = placement.machines().get(worker);
     sources = new Sources(parts);
+    sequel = runner.sequel.filter(each -> each.stage() == parts.getLast().stage());
     reads = new StepReads(parts, works, sources, runner, placement, worker, costs);
     collectors = parts.stream().map(this::collectorOf).toList();
     lastCollectors =
@@ -138,7 +141,13 @@ final class RunStep implements Step {
             }
           });
     } finally {
-      reads.ahead.release();
+      reads.ahead.close();
+    }
+    storedLast.forEach(this::upload);
+    if (sequel.isPresent() && !sources.isGivenUp()) {
+      inSequel = true;
+      sequel.get().work().run(threads);
+      inSequel = false;
     }
   }
 
@@ -161,6 +170,9 @@ final class RunStep implements Step {
   /** A worker that only watches its neighbours, or waits for them, does not hold the step up. */
   @Override
   public Optional<Activity> activity() {
+    if (inSequel) {
+      return sequel.map(each -> Activity.of(each.activity()));
+    }
     int percent = backlog.percentClaimed();
     return Optional.of(
         backlog
@@ -177,7 +189,6 @@ final class RunStep implements Step {
     if (!sources.isGivenUp()) {
       inputStages().forEach(results::closeInbox);
     }
-    storedLast.forEach(this::upload);
     costs.log(parts.getLast().kind());
     List<Command.Summary> summaries =
         made.stream()
@@ -307,6 +318,7 @@ final class RunStep implements Step {
 
     private void run(Backlog.Run run) throws IOException {
       turnTo(run.entry.part());
+      reads.prefetch(run.entry, backlog, thread);
       Running running = new Running(run, works.running(part), thread);
       try {
         List<Holding> held = running.runUnlessCancelled();
@@ -448,7 +460,7 @@ final class RunStep implements Step {
 
     private void make() throws IOException {
       LocalFile file = results.takeFile(part.stage(), machine.heapBytes());
-      reads.ahead.acquire();
+
       boolean finished = false;
       try {
         Result result =
@@ -470,7 +482,7 @@ final class RunStep implements Step {
         for (Inbox.Loan loan : loans) {
           loan.end(finished);
         }
-        reads.ahead.release();
+        reads.ahead.ended(entry.part(), entry.task());
         results.giveBack(part.stage(), file);
         Optional.ofNullable(sideFile).ifPresent(taken -> results.giveBack(side, taken));
         Optional.ofNullable(temporary).ifPresent(LocalFile::close);
@@ -621,7 +633,7 @@ final class RunStep implements Step {
 
       private List<Block> gather(int input, Request.Selection selection, BitSet wanted) {
         StepReads.Gathered gathered =
-            reads.gather(entry.part(), input, selection, wanted, this::temporaryFile, Running.this);
+            reads.gather(entry, input, selection, wanted, this::temporaryFile, Running.this);
         fetchedBytes += gathered.fetchedBytes();
         return gathered.blocks();
       }

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.step.Step;
+import tessera.core.step.TaskThreads;
 import tessera.protocol.Placement;
 import tessera.protocol.Wire;
 
@@ -28,6 +29,19 @@ import tessera.protocol.Wire;
  * results and decisions from epoch to epoch. They go when the job's {@link LocalFiles} do.
  */
 public final class StageRunner {
+  /**
+   * What a worker goes on to in the step that runs a stage, as soon as it has no task left. So it
+   * waits at no barrier for the others, and still answers them. The step may leave it out.
+   *
+   * @param activity what users see of it
+   */
+  public record Sequel(long stage, String activity, Body work) {
+    /** It sends no messages. */
+    @FunctionalInterface
+    public interface Body {
+      void run(TaskThreads threads) throws IOException;
+    }
+  }
 
   final LocalFiles files;
   final Results results;
@@ -41,6 +55,7 @@ public final class StageRunner {
   final Set<Long> lastingStages = new ConcurrentSkipListSet<>();
 
   private Spares.Memory memory = Spares.Memory.NONE;
+  Optional<Sequel> sequel = Optional.empty();
 
   public StageRunner(LocalFiles files) {
     this.files = files;
@@ -61,10 +76,16 @@ public final class StageRunner {
     lastingKinds.add(kind);
   }
 
+  /** For the rest of this epoch, in place of any earlier one. */
+  public void goOnWith(Optional<Sequel> next) {
+    sequel = next;
+  }
+
   /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
     return switch (Wire.decode(Command.class, common)) {
       case Command.Survey _ -> {
+        sequel = Optional.empty();
         List<Command.Begun> begun = live.survey(worker);
         yield reporting(
             new Command.Report(

@@ -1,5 +1,6 @@
 package tessera.core.stage;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,9 +9,9 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.step.TaskThread;
@@ -20,6 +21,9 @@ import tessera.protocol.Placement;
 final class StepReads {
   /** The temporary files of all tasks may keep this fraction of the heap. */
   private static final int TEMPORARY_HEAP_FRACTION = 6;
+
+  /** Tasks may be reading the end of one and the start of the next, while a third is fetched. */
+  private static final int SPANS_AT_ONCE = 3;
 
   /** The blocks for a task, in the order of their tasks, and how much of them others sent. */
   record Gathered(List<Block> blocks, long fetchedBytes) {}
@@ -32,6 +36,7 @@ final class StepReads {
   private final LocalFiles files;
   private final Placement.Machine machine;
   private final int worker;
+  private final int workers;
   private final StepCosts costs;
 
   StepReads(
@@ -50,17 +55,25 @@ final class StepReads {
     results = runner.results;
     files = runner.files;
     machine = placement.machines().get(worker);
-    ahead = new ReadAhead(createTemporary(), this::fetch);
+    ahead = new ReadAhead(this::createTemporary, this::fetch);
+    workers = placement.workers();
   }
 
   /** Before any task runs, of which so many will at once. */
   void begin(Backlog backlog, int width) {
-    List<ReadAhead.Span> spans =
-        IntStream.range(0, parts.size())
-            .mapToObj(part -> spansOf(part, backlog.entriesOf(part)))
-            .flatMap(List::stream)
-            .toList();
-    ahead.begin(spans, width);
+    ahead.begin(width);
+    for (int part = 0; part < parts.size() && workers > 1; part++) {
+      plan(part, backlog.entriesOf(part), width);
+    }
+  }
+
+  /** On one of the step's threads, which is about to run this task. */
+  void prefetch(Backlog.Entry entry, Backlog backlog, TaskThread thread) throws IOException {
+    ahead.prefetch(
+        entry.part(),
+        entry.task(),
+        span -> backlog.unclaimedOf(span.part(), span.tasks()).filter(sources::has).isPresent(),
+        thread);
   }
 
   LocalFile createTemporary() {
@@ -71,15 +84,15 @@ final class StepReads {
     return new Transfer(thread, worker, machine);
   }
 
-  /** The selected blocks of some results of a part's input. */
+  /** The selected blocks of some results of a task's input. */
   Gathered gather(
-      int part,
+      Backlog.Entry entry,
       int input,
       Request.Selection selection,
       BitSet wanted,
       Supplier<LocalFile> into,
       TaskThread thread) {
-    Command.Source source = parts.get(part).inputs().get(input);
+    Command.Source source = parts.get(entry.part()).inputs().get(input);
     NavigableMap<Integer, int[]> tasks = sources.byHolder(source, wanted);
     List<Block> blocks = new ArrayList<>();
     for (int task : Objects.requireNonNullElse(tasks.remove(worker), new int[0])) {
@@ -89,12 +102,15 @@ final class StepReads {
     long fetchedBytes = 0;
     if (!tasks.isEmpty()) {
       int local = blocks.size();
-      Supplier<List<Block>> alone =
-          () -> transfer(thread).fetch(source.stage(), tasks, selection, into.get());
+      Function<Runnable, List<Block>> alone =
+          allAsked ->
+              transfer(thread)
+                  .onAllAsked(allAsked)
+                  .fetch(source.stage(), tasks, selection, into.get());
       blocks.addAll(
           selection instanceof Request.Keys keys
-              ? ahead.read(input, keys, wanted, thread, alone)
-              : alone.get());
+              ? ahead.read(entry.task(), input, keys, wanted, thread, alone)
+              : alone.apply(() -> {}));
       List<Block> fetched = blocks.subList(local, blocks.size());
       costs.fetched.add(fetched);
       fetchedBytes = fetched.stream().mapToLong(block -> block.bytes().length()).sum();
@@ -114,10 +130,8 @@ final class StepReads {
     return answer;
   }
 
-  /**
-   * Of as many tasks as should fit in memory: a worker gets about as much as it holds for others.
-   */
-  private List<ReadAhead.Span> spansOf(int part, List<Backlog.Entry> entries) {
+  /** The spans that are fetched or read at one time should fit in memory. */
+  private void plan(int part, List<Backlog.Entry> entries, int width) {
     List<ReadAhead.Span> wanted = new ArrayList<>();
     for (Backlog.Entry entry : entries) {
       if (!entry.begun() && entry.origin() instanceof Backlog.Computed) {
@@ -126,32 +140,37 @@ final class StepReads {
             .keysOf(entry.task(), entry.argument())
             // Its neighbours may be ready sooner, unless they read the same results.
             .filter(keys -> entry.inputs().get(keys.input()).isEmpty() || sources.has(entry))
-            .map(keys -> new ReadAhead.Span(part, keys, sources.readBy(entry, keys.input()), 1))
+            .map(
+                keys ->
+                    new ReadAhead.Span(
+                        part, keys, sources.readBy(entry, keys.input()), List.of(entry.task())))
             .ifPresent(wanted::add);
       }
     }
     if (wanted.isEmpty()) {
-      return List.of();
+      return;
     }
+    // A worker gets about as much as it holds for others.
     Command.Source source = parts.get(part).inputs().get(wanted.getFirst().keys().input());
     long held = results.bytesOf(source.stage(), wanted.getFirst().keys().section());
-    long room = machine.heapBytes() / TEMPORARY_HEAP_FRACTION / 2;
     if (held == 0) {
-      return List.of();
+      return;
     }
+    long fitting = wanted.size() * (machine.heapBytes() / TEMPORARY_HEAP_FRACTION / 2) / held;
     long holders = Arrays.stream(source.holders()).distinct().count();
     long bytes = ReadAhead.spanBytes(holders, wanted.getFirst().sources().cardinality());
-    return ReadAhead.join(
-        wanted.stream().limit(wanted.size() * room / held),
-        Math.ceilDiv(bytes * wanted.size(), held));
+    long joined = Math.min(Math.ceilDiv(bytes * wanted.size(), held), fitting / SPANS_AT_ONCE);
+    ahead.plan(ReadAhead.join(wanted, joined), Math.clamp(fitting - width, 0, width));
   }
 
-  private List<Block> fetch(ReadAhead.Span span, LocalFile into, TaskThread thread) {
+  private List<Block> fetch(
+      ReadAhead.Span span, LocalFile into, Runnable allAsked, TaskThread thread) {
     Work.Keys keys = span.keys();
     Command.Source source = parts.get(span.part()).inputs().get(keys.input());
     NavigableMap<Integer, int[]> tasks = sources.byHolder(source, span.sources());
     tasks.remove(worker);
-    return transfer(thread)
+    return Transfer.inBackground(thread, worker, machine)
+        .onAllAsked(allAsked)
         .fetch(
             source.stage(),
             tasks,

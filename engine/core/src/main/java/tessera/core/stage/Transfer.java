@@ -59,6 +59,7 @@ final class Transfer {
   private final int self;
   private final int answerBytes;
   private final int mostAtOnce;
+  private Runnable onAllAsked = () -> {};
 
   Transfer(TaskThread thread, int self, Placement.Machine machine) {
     this(thread, thread::await, self, machine);
@@ -83,6 +84,12 @@ final class Transfer {
   /** For work beside a thread, whose waits are not that thread's. */
   static Transfer inBackground(TaskThread thread, int self, Placement.Machine machine) {
     return new Transfer(thread, thread::awaitDetached, self, machine);
+  }
+
+  /** Has a fetch run this, once or more, when little is left to ask for. */
+  Transfer onAllAsked(Runnable action) {
+    onAllAsked = action;
+    return this;
   }
 
   /** A whole result. */
@@ -120,6 +127,7 @@ final class Transfer {
     List<List<Block>> byRequest = new ArrayList<>();
     int atOnce = WINDOW_ANSWERS;
     int longest = 0;
+    int answeredHolders = 0;
     while (!unasked.isEmpty() || !open.isEmpty()) {
       while (!unasked.isEmpty() && open.size() < atOnce) {
         Wanted next = unasked.remove();
@@ -127,7 +135,12 @@ final class Transfer {
         open.add(
             new Asked(next, thread.ask(next.holder, next.request.encode()), byRequest.getLast()));
       }
+      // Until a holder has answered, nobody knows how much it has.
+      if (unasked.isEmpty() && 2 * answeredHolders >= tasksByHolder.size()) {
+        onAllAsked.run();
+      }
       Asked asked = open.remove(awaitAny(open));
+      answeredHolders += asked.wanted.request.first() ? 1 : 0;
       ByteBuffer answer = verified(asked.answer.join());
       thread.checkAborted();
       longest = Math.max(longest, answer.limit());

@@ -19,6 +19,7 @@ import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.stage.ResultCopies;
 import tessera.core.stage.StageRunner;
+import tessera.core.stage.StageRunner.Sequel;
 import tessera.core.stage.Stages;
 import tessera.core.step.Handover;
 import tessera.core.step.Step;
@@ -225,16 +226,23 @@ public final class GraphTable implements KernelInput, KeyRanges {
         hasWeights = survey.hasWeights() && form.weighted();
         under(survey.partitioning(), placement.machines().get(worker))
             .keepOnly(partition -> placement.ownerOf(partition) == worker);
+        runner.goOnWith(
+            survey
+                .built()
+                .map(
+                    built ->
+                        new Sequel(
+                            built,
+                            Loader.LAYING_OUT,
+                            threads -> draftIfAllHere(built, owned, threads))));
         yield new BuildStep(owned, _ -> {});
       }
-      case Command.Draft(Optional<Long> built) ->
-          new BuildStep(
-              owned,
-              threads -> {
-                adoption.rowsStage = built.or(() -> adoption.rowsStage);
-                drafting = true;
-                layOut(builder().missing(owned), threads);
-              });
+      case Command.Draft(Optional<Long> built) -> {
+        runner.goOnWith(Optional.empty());
+        adoption.rowsStage = built.or(() -> adoption.rowsStage);
+        drafting = true;
+        yield new BuildStep(owned, threads -> layOut(builder().missing(owned), threads));
+      }
       case Command.ExchangeKeys(KeyExchange.Command command) -> {
         exchange = new KeyExchange(builder(), placement, worker, command);
         yield exchange.keys();
@@ -396,6 +404,14 @@ public final class GraphTable implements KernelInput, KeyRanges {
     return held;
   }
 
+  private void draftIfAllHere(long built, int[] owned, TaskThreads threads) throws IOException {
+    adoption.rowsStage = Optional.of(built);
+    int[] missing = builder().missing(owned);
+    if (canLayOut(missing)) {
+      layOut(missing, threads);
+    }
+  }
+
   private boolean canLayOut(int[] wanted) {
     return outsideFiles.isPresent()
         || Arrays.stream(wanted).allMatch(each -> adoption.rowsOf(each).isPresent());
@@ -418,18 +434,13 @@ public final class GraphTable implements KernelInput, KeyRanges {
     builder().draft(added, hasWeights, threads);
   }
 
-  @FunctionalInterface
-  private interface Building {
-    void run(TaskThreads threads) throws IOException;
-  }
-
   /** A step that sends nothing, and reports an inventory. */
   private final class BuildStep implements Step {
 
     private final int[] owned;
-    private final Building work;
+    private final Sequel.Body work;
 
-    BuildStep(int[] owned, Building work) {
+    BuildStep(int[] owned, Sequel.Body work) {
 
       this.owned = owned;
       this.work = work;

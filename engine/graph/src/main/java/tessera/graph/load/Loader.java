@@ -390,7 +390,11 @@ final class Loader {
   /** Gives the owners all that they lack. */
   private Inventory finish(Layout layout, Map<String, Long> counts, Rows rows) throws IOException {
     Command survey =
-        new Command.Survey(layout.partitioning, layout.hasWeights, ReadSummary.idTypeIn(counts));
+        new Command.Survey(
+            layout.partitioning,
+            layout.hasWeights,
+            ReadSummary.idTypeIn(counts),
+            stageOfRows(layout));
     Inventory held = run(survey);
     steps.progressed(held.progress());
     double heldShare = 1 - (double) held.missing().length / placement.partitions();
@@ -402,11 +406,7 @@ final class Loader {
       }
       steps.doing(LAYING_OUT);
       beginning(DRAFTING, layout.partitioning, heldShare);
-      Optional<Long> built =
-          finalRows.isEmpty()
-              ? Optional.empty()
-              : Optional.of(built(layout.partitioning).identity());
-      held = run(new Command.Draft(built));
+      held = run(new Command.Draft(stageOfRows(layout)));
     }
     if (!held.isComplete()) {
       steps.onOwners(/* preparable= */ false);
@@ -418,6 +418,12 @@ final class Loader {
       makeRoom(survey, held.shortOfDisk(), built(layout.partitioning));
     }
     return held;
+  }
+
+  private Optional<Long> stageOfRows(Layout layout) {
+    return finalRows.isEmpty()
+        ? Optional.empty()
+        : Optional.of(built(layout.partitioning).identity());
   }
 
   private void beginning(int section, Partitioning partitioning, double keptShare) {
@@ -480,8 +486,11 @@ final class Loader {
      *
      * @param hasWeights whether weights are wanted, and any is not 1
      * @param idType the type in which ids came, and are to be written
+     * @param built the stage whose results are the partitions' rows, if it is known. Begin your
+     *     draft as soon as your own tasks of it have ended
      */
-    record Survey(Partitioning partitioning, boolean hasWeights, Row.Type idType)
+    record Survey(
+        Partitioning partitioning, boolean hasWeights, Row.Type idType, Optional<Long> built)
         implements Command {}
 
     /**
