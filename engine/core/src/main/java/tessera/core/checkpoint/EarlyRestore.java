@@ -2,8 +2,12 @@ package tessera.core.checkpoint;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.store.Manifest;
@@ -12,14 +16,19 @@ import tessera.core.table.KeptTables;
 import tessera.core.table.partition.TablePartition;
 
 /**
- * Restores a survivor's dense tables from its own disk, on one task, while others load the lost
- * partitions. A partition that it has restored whole counts as kept. Whatever it has not reached,
- * or has had any trouble with, is left to the {@link RestoreStep}, which alone reports.
+ * The part of a restore that needs no input, beside the load of the lost partitions. One task
+ * restores a survivor's dense tables from its own disk, and those then count as kept. Another
+ * fetches the segments of adopted partitions. Whatever they have not reached, or have had any
+ * trouble with, is left to the {@link RestoreStep}, which alone reports.
  */
 public final class EarlyRestore implements RestoreStep.Target {
+  /** Of the room for tables, fetched segments may take this fraction. */
+  private static final int FETCHED_FRACTION = 8;
+
   private final EpochContext context;
   private final KeptTables kept;
   private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private final Map<Manifest.Segment, byte[]> fetched = new ConcurrentHashMap<>();
   private volatile boolean stopping;
   private @Nullable TablePartition filling;
 
@@ -37,26 +46,54 @@ public final class EarlyRestore implements RestoreStep.Target {
   public static EarlyRestore start(
       EpochContext context, WorkerStore store, KeptTables kept, byte[] command, long maxBytes) {
     EarlyRestore early = new EarlyRestore(context, kept);
+    RestoreStep reading = new RestoreStep(context, store, early, command);
+    Map<Boolean, List<Manifest.Chain>> byBeingHere =
+        reading.chainsByBeingOn(context.member().name());
+    List<Manifest.Segment> elsewhere =
+        byBeingHere.getOrDefault(false, List.of()).stream()
+            .filter(chain -> !kept.has(chain.table(), chain.partition()))
+            .flatMap(chain -> chain.segments().stream())
+            // A store that fails ends the epoch, and only the step can say why.
+            .filter(segment -> !reading.isShared(segment))
+            .toList();
+    context
+        .scope()
+        .start("restore", () -> early.fetch(reading, elsewhere, maxBytes / FETCHED_FRACTION));
     context
         .scope()
         .start(
             "restore",
-            () -> {
-              early.run(new RestoreStep(context, store, early, command), maxBytes);
-              early.ended.complete(true);
-            });
+            () -> early.restore(reading, byBeingHere.getOrDefault(true, List.of()), maxBytes));
     return early;
   }
 
-  /** From a task: waits for the partition that it is at. */
-  public void stop() {
+  /**
+   * From a task: waits for the partition that it is at, and returns the segments that have come.
+   */
+  public Map<Manifest.Segment, byte[]> stop() {
     stopping = true;
     context.scope().await(ended);
+    return Map.copyOf(fetched);
   }
 
-  private void run(RestoreStep reading, long maxBytes) throws IOException {
+  private void fetch(RestoreStep reading, List<Manifest.Segment> segments, long maxBytes)
+      throws IOException {
+    long bytes = 0;
+    for (Manifest.Segment segment : segments) {
+      bytes += segment.bytes();
+      Optional<byte[]> found =
+          stopping || bytes > maxBytes ? Optional.empty() : reading.tryToRead(segment);
+      if (found.isEmpty()) {
+        return;
+      }
+      fetched.put(segment, found.get());
+    }
+  }
+
+  private void restore(RestoreStep reading, List<Manifest.Chain> chains, long maxBytes)
+      throws IOException {
     long bytes = kept.bytes();
-    for (Manifest.Chain chain : reading.chainsHeldBy(context.member().name())) {
+    for (Manifest.Chain chain : chains) {
       context.scope().checkAborted();
       if (stopping || bytes >= maxBytes) {
         break;
@@ -71,6 +108,7 @@ public final class EarlyRestore implements RestoreStep.Target {
       }
     }
     filling = null;
+    ended.complete(true);
   }
 
   @Override

@@ -17,6 +17,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.Collectors;
 import tessera.core.checkpoint.RestorePlan.Result;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Step;
@@ -89,7 +90,7 @@ public final class RestoreStep implements Step {
   private final List<Manifest.Chain> chains;
   private final SavedFileReader reader;
   private final Map<SavedFileName, Manifest.SavedFile> files = new HashMap<>();
-  private final Map<Manifest.Segment, byte[]> readInRuns = new ConcurrentHashMap<>();
+  private final Map<Manifest.Segment, byte[]> readAhead = new ConcurrentHashMap<>();
   private final Queue<SavedFileName> lost = new ConcurrentLinkedQueue<>();
   private final Queue<SavedFileName> unavailable = new ConcurrentLinkedQueue<>();
 
@@ -148,7 +149,7 @@ public final class RestoreStep implements Step {
     List<Manifest.Segment> tiny =
         chains.stream()
             .flatMap(chain -> chain.segments().stream())
-            .filter(segment -> segment.bytes() <= TINY_BYTES)
+            .filter(segment -> segment.bytes() <= TINY_BYTES && !readAhead.containsKey(segment))
             .sorted(
                 Comparator.comparingLong((Manifest.Segment each) -> each.file().checkpoint())
                     .thenComparingInt(each -> each.file().writer())
@@ -170,19 +171,26 @@ public final class RestoreStep implements Step {
   }
 
   private void readRun(List<Manifest.Segment> run) throws IOException {
-    readInRuns.putAll(SegmentSearch.readTogether(reader, fileOf(run.getFirst()), run));
+    readAhead.putAll(SegmentSearch.readTogether(reader, fileOf(run.getFirst()), run));
   }
 
   private Manifest.SavedFile fileOf(Manifest.Segment segment) {
     return Objects.requireNonNull(files.get(segment.file()));
   }
 
-  /** The chains whose files are all whole on a worker's own disk. */
-  List<Manifest.Chain> chainsHeldBy(String worker) {
+  /** Has it use some segments that have been read and checked already. */
+  public RestoreStep knowing(Map<Manifest.Segment, byte[]> segments) {
+    readAhead.putAll(segments);
+    return this;
+  }
+
+  /** The chains, by whether their files are all whole on a worker's own disk. */
+  Map<Boolean, List<Manifest.Chain>> chainsByBeingOn(String worker) {
     return chains.stream()
-        .filter(
-            chain -> chain.segments().stream().allMatch(each -> isWholeOn(worker, fileOf(each))))
-        .toList();
+        .collect(
+            Collectors.partitioningBy(
+                chain ->
+                    chain.segments().stream().allMatch(each -> isWholeOn(worker, fileOf(each)))));
   }
 
   private static boolean isWholeOn(String worker, Manifest.SavedFile file) {
@@ -197,6 +205,20 @@ public final class RestoreStep implements Step {
     return lost.isEmpty() && unavailable.isEmpty() && reader.badCopies.isEmpty();
   }
 
+  boolean isShared(Manifest.Segment segment) {
+    return fileOf(segment).isShared();
+  }
+
+  /** Outside any step: reads one segment. Empty once any copy has been bad. */
+  Optional<byte[]> tryToRead(Manifest.Segment segment) throws IOException {
+    var search = new SegmentSearch(reader, fileOf(segment), segment);
+    Optional<InputStream> found = search.find().filter(_ -> reader.badCopies.isEmpty());
+    Optional<byte[]> bytes =
+        found.isEmpty() ? Optional.empty() : Optional.of(found.get().readAllBytes());
+    search.release();
+    return bytes;
+  }
+
   /** Stops at the first segment that is not found. */
   private void restore(List<Manifest.Chain> ofPartition) throws IOException {
     Queue<Read> reads = new ArrayDeque<>();
@@ -209,7 +231,7 @@ public final class RestoreStep implements Step {
         }
         var search = new SegmentSearch(reader, fileOf(segment), segment);
         Read read = new Read(chain, segment, search, new CompletableFuture<>());
-        byte[] known = readInRuns.remove(segment);
+        byte[] known = readAhead.remove(segment);
         if (known == null) {
           scope.start("restore", () -> read.found.complete(find(read)));
         } else {

@@ -95,7 +95,10 @@ public final class HealthLedger {
     boolean released;
     boolean hasNotice;
     boolean mayExit;
-    Optional<Long> graceMillis = Optional.empty();
+
+    /** When its grace ends, counted from when this leader heard of the notice. */
+    Optional<Long> graceEndTick = Optional.empty();
+
     boolean diskFails;
     boolean inEpoch;
     Sample sample = Sample.NONE;
@@ -249,11 +252,11 @@ public final class HealthLedger {
     return find(worker).filter(machine -> machine.mayExit).isPresent();
   }
 
-  /** How long a worker stays at most after its notice, if it has said so itself. */
-  public Optional<Long> graceTicksOf(Member worker) {
+  /** How much longer a worker with notice stays at most, if it has said so itself. */
+  public Optional<Long> graceTicksLeft(Member worker) {
     return find(worker)
-        .flatMap(machine -> machine.graceMillis)
-        .map(millis -> millis / Ticks.LENGTH.toMillis());
+        .flatMap(machine -> machine.graceEndTick)
+        .map(end -> Math.max(0, end - now()));
   }
 
   /** The live workers that have given notice. */
@@ -388,8 +391,10 @@ public final class HealthLedger {
   private void take(Message.Heartbeat heartbeat) {
     Machine machine = machine(heartbeat.worker());
     Optional<Sample> sample = Sample.of(heartbeat);
-    machine.graceMillis = heartbeat.graceMillis();
-    machine.hasNotice |= machine.graceMillis.isPresent();
+    machine.graceEndTick =
+        machine.graceEndTick.or(
+            () -> heartbeat.graceMillis().map(millis -> now() + millis / Ticks.LENGTH.toMillis()));
+    machine.hasNotice |= machine.graceEndTick.isPresent();
     machine.diskFails = !heartbeat.diskProblem().isEmpty();
     machine.inEpoch = sample.isPresent();
     if (machine.inEpoch

@@ -403,8 +403,8 @@ public final class JobHealth {
   /**
    * Chooses the workers of an epoch that begins now.
    *
-   * @param planned the owners that a move was prepared for. One that has been named slow since then
-   *     has handed nothing over, and stays for now
+   * @param planned those that stay for now even if they have been named slow, since they have
+   *     handed nothing over
    */
   public List<Member> begin(List<Member> workers, int least, List<Member> planned) {
     List<Member> spared = spared(workers, least);

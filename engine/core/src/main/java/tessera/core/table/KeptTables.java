@@ -97,6 +97,10 @@ public final class KeptTables {
     mark(checkpoint);
   }
 
+  public boolean has(int table, int partition) {
+    return partitions.containsKey(new Key(table, partition));
+  }
+
   /** An empty partition in place of one that is still owned, and was not kept. */
   public Optional<TablePartition> remake(int table, int partition) {
     Key key = new Key(table, partition);

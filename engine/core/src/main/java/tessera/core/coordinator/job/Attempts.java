@@ -211,8 +211,7 @@ final class Attempts {
         Term.of(metadata.id) < metadata.term.version().term());
   }
 
-  Setback deaths(Epoch epoch, List<Member> workers) {
-    epoch.rebalancing.membersDied();
+  Setback deaths(List<Member> workers) {
     members.experience.workersDied();
     String cause = Epoch.names(workers) + " stopped answering";
     Map<Member, String> reasons = new LinkedHashMap<>();

@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
 import tessera.core.health.FailureDetector;
@@ -198,6 +199,15 @@ final class Barrier {
             .orElse(0);
     long millis = (scope.nowNanos() - startedNanos) / 1_000_000;
     return Optional.of(new Status.OpenStep(place, step, (int) percent, millis));
+  }
+
+  /** How many parts of the output some members have found or written, with a receipt. */
+  long finishedParts(Predicate<Member> counted) {
+    return plan.members().stream()
+        .filter(counted)
+        .flatMap(member -> progressOf(member).stream())
+        .mapToLong(Message.JobProgress::receipts)
+        .sum();
   }
 
   /** What a member last said about this epoch. */

@@ -308,7 +308,7 @@ final class Epoch {
 
   /** Most workers have nothing to load. A serving job's undo their rounds instead. */
   private void restoreEarly() {
-    if (rebalancing.hasInputToFetch()) {
+    if (Preparation.hasInputToFetch(metadata)) {
       RestorePlan whole = planOf(chain -> !chain.isInput());
       Map<Integer, byte[]> own = whole.nextCommands();
       // Otherwise some chain may have been cut in two.
@@ -435,7 +435,7 @@ final class Epoch {
     metadata.events.add(
         reached.numbered() ? "round" : "pass",
         EventFields.withSlowest(results.details(), barrier.takeSlowest()));
-    rebalancing.balancer.reached(round, results.expectedRounds());
+    rebalancing.reached(round, results);
     checkpoints.calls.handled(results.replies());
     if (results.hasRows()) {
       checkpoints.suspend();
@@ -515,10 +515,7 @@ final class Epoch {
 
   /** How many partitions' shares of the output no later epoch need write again. */
   long finishedParts() {
-    return plan.members().stream()
-        .flatMap(member -> barrier.progressOf(member).stream())
-        .mapToLong(Message.JobProgress::receipts)
-        .sum();
+    return barrier.finishedParts(_ -> true);
   }
 
   Optional<Status.OpenStep> openStep() {

@@ -46,6 +46,8 @@ final class EpochMembers {
   /** Whether the next epoch is to have them, if it follows a move. */
   private boolean aimIsDue;
 
+  private boolean leavesSlowOut;
+
   final Experience experience;
 
   EpochMembers(
@@ -108,23 +110,48 @@ final class EpochMembers {
    * @param moving whether the last epoch ended by choice
    */
   boolean tryChoose(List<Member> candidates, boolean moving) {
-    // A serving job's clients are waiting, and under frequent losses some worker is always
-    // starting.
-    boolean hurried = metadata.job().serves() || experience.areLossesFrequent();
-    List<Member> usable =
-        moving || tight ? candidates : executors.withoutBusyNewcomers(candidates, hurried);
+    List<Member> usable = moving || tight ? candidates : executors.withoutBusyNewcomers(candidates);
     Optional<List<Member>> ready =
         executors
             .acquire(usable, health.choose(usable, least()))
             .filter(some -> room.mayFit(health.choose(some, least()), clock.now()));
     List<Member> planned =
-        aim.filter(_ -> moving && aimIsDue).map(JobMetadata.Owners::members).orElse(List.of());
+        aim.filter(_ -> moving && aimIsDue)
+            .map(JobMetadata.Owners::members)
+            .orElseGet(this::holdersOfLoad);
     ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
     return ready.isPresent();
   }
 
+  /**
+   * A first load would have to make again all that a member holds. So one that is named slow stays
+   * until the waiting for it ends an epoch.
+   */
+  private List<Member> holdersOfLoad() {
+    return metadata
+        .owners
+        .get()
+        .filter(_ -> metadata.inputs.get().isEmpty() && !leavesSlowOut)
+        .stream()
+        .flatMap(last -> last.members().stream())
+        .filter(each -> health.exclusionOf(each).isEmpty())
+        .toList();
+  }
+
+  /** The present epoch is to end because of its slow members. */
+  void leaveSlowOut() {
+    leavesSlowOut = true;
+  }
+
   private void record(List<Member> chosen, boolean moving) {
     noteExcluded(chosen);
+    leavesSlowOut = false;
+    if (metadata.inputs.get().isEmpty() && !experience.haveOwnersBegun()) {
+      // Those that stay are to own nothing.
+      health.spared(chosen, least()).stream()
+          .filter(Predicate.not(experience.speeds::wasRelieved))
+          .forEach(experience.speeds::relieved);
+    }
     List<Member> members =
         ranks.rank(chosen, metadata.owners.get().map(JobMetadata.Owners::members));
     // After a fault, those that have fetched a lost worker's partitions should still get them.

@@ -247,22 +247,20 @@ final class ExecutorAllocation {
   }
 
   /**
-   * The workers that a recovery can use. One that has restarted starts every job's executor at
-   * once, and all would wait while those compete for its cores. It joins later, by a move.
-   *
-   * @param hurried whether the job does not wait for a JVM to start either
+   * The workers that a recovery can use. It does not wait for a newcomer's JVM to start. One that
+   * has restarted starts every job's executor at once, and all would wait while those compete for
+   * its cores. Such workers join later, by a move.
    */
-  List<Member> withoutBusyNewcomers(List<Member> eligible, boolean hurried) {
+  List<Member> withoutBusyNewcomers(List<Member> eligible) {
     Set<Member> before =
         Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
     List<Member> rest =
-        eligible.stream().filter(each -> before.contains(each) || !isBusy(each, hurried)).toList();
+        eligible.stream().filter(each -> before.contains(each) || !isBusy(each)).toList();
     return health.canMakeDoWith(rest, eligible) ? rest : eligible;
   }
 
-  private boolean isBusy(Member worker, boolean hurried) {
-    return failureDetector.processes(worker).contended()
-        || (hurried && executorOn(worker).isEmpty());
+  private boolean isBusy(Member worker) {
+    return failureDetector.processes(worker).contended() || executorOn(worker).isEmpty();
   }
 
   /** Why no epoch waits for the executor on a worker, if none does. */

@@ -8,9 +8,6 @@ final class Experience {
   /** Deaths that follow each other so closely are one loss. */
   private static final int BURST_TICKS = 2 * Ticks.PER_SECOND;
 
-  /** Losses are frequent if recoveries take over this fraction of the time. */
-  private static final int RECOVERING_FRACTION = 4;
-
   final Speeds speeds;
 
   private final TickClock clock;
@@ -22,11 +19,9 @@ final class Experience {
 
   private long preparableTicks;
   private long unpreparableTicks;
+  private double loadTicks;
   private int losses;
   private long lastDeathTick = -BURST_TICKS;
-
-  /** A guess, until there has been one after the load. */
-  private double recoveryTicks = 5.0 * Ticks.PER_SECOND;
 
   Experience(TickClock clock) {
     this.clock = clock;
@@ -48,6 +43,15 @@ final class Experience {
   void tickOfFirstLoad() {
     preparableTicks += preparable ? 1 : 0;
     unpreparableTicks += preparable ? 0 : 1;
+  }
+
+  void loaded(double ticks) {
+    loadTicks += ticks;
+  }
+
+  /** How long the first load has taken in all epochs, less its waiting for slow members. */
+  double loadTicks() {
+    return loadTicks;
   }
 
   /** Whether a first load is at work that a next owner can do beside other steps. */
@@ -81,15 +85,13 @@ final class Experience {
    */
   double secondsWorthSaving(double checkpointSeconds) {
     double age = (double) (clock.now() - begunTick) / Ticks.PER_SECOND;
-    return losses < 2 ? Double.POSITIVE_INFINITY : Math.sqrt(checkpointSeconds * age / losses);
+    return keepsLosingWorkers()
+        ? Math.sqrt(checkpointSeconds * age / losses)
+        : Double.POSITIVE_INFINITY;
   }
 
-  void reloaded(double ticks) {
-    recoveryTicks = Math.max(recoveryTicks, ticks);
-  }
-
-  boolean areLossesFrequent() {
-    return losses >= 2
-        && RECOVERING_FRACTION * recoveryTicks * losses > (double) (clock.now() - begunTick);
+  /** One loss says nothing of the next. */
+  boolean keepsLosingWorkers() {
+    return losses >= 2;
   }
 }

@@ -175,8 +175,7 @@ public final class JobRun implements Launcher.Listener {
   private void handle(Epoch.Outcome outcome) {
     switch (outcome) {
       case Epoch.Restored(var result, String slowestWorker) -> restored(result, slowestWorker);
-      case Epoch.Deaths(var workers) ->
-          recoverOrFail(attempts.deaths(epoch().orElseThrow(), workers));
+      case Epoch.Deaths(var workers) -> recoverOrFail(attempts.deaths(workers));
       case Epoch.Fault(String cause) -> epochFailed(cause);
       case Epoch.Move(String cause) -> replaceEpoch(cause, false);
       case Epoch.Repartition(var owners) -> {

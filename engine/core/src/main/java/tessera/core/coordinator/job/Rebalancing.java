@@ -3,14 +3,12 @@ package tessera.core.coordinator.job;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.assignment.Assignment;
+import tessera.core.driver.DriverEpoch;
 import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
 import tessera.core.health.Judge;
@@ -35,15 +33,13 @@ import tessera.protocol.Status;
  * </pre>
  *
  * <p>While it is <em>preparing</em>, the job runs on, and the next owners fetch and lay out the
- * input that they will adopt. A move for balance is called off if it ceases to pay meanwhile. Only
- * members can, so newcomers first join as <em>reserves</em>, which own nothing. Rounds are held
- * while it is <em>saving</em>, which a load skips. In the next epoch workers keep their tables, and
- * only the adopted partitions are restored. A partition thus has one owner in each epoch, and a
- * fault at any point is an ordinary one.
+ * input that they will adopt ({@link Preparation}). A move for balance is called off if it ceases
+ * to pay meanwhile. Only members can, so newcomers first join as <em>reserves</em>, which own
+ * nothing. Rounds are held while it is <em>saving</em>, which a load skips. In the next epoch
+ * workers keep their tables, and only the adopted partitions are restored. A partition thus has one
+ * owner in each epoch, and a fault at any point is an ordinary one.
  */
 final class Rebalancing {
-  private static final Logger LOG = LoggerFactory.getLogger(Rebalancing.class);
-
   /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
   private static final int MOVE_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
 
@@ -52,27 +48,14 @@ final class Rebalancing {
   /** Reloading one worker's partitions takes about an eighth as long as loading them all. */
   private static final int RELOADS_PER_LOAD = 8;
 
-  /** A worker with notice needs the rest of its time for the checkpoint, and for its copies. */
-  private static final int LEAVING_PREPARATION_TICKS = 10 * Ticks.PER_SECOND;
-
-  /** The same, as a part of its grace. */
-  private static final double PREPARATION_OF_GRACE = 0.4;
-
-  /** A first load needs no checkpoint, and reads again whatever has not been handed over. */
-  private static final double LOAD_PREPARATION_OF_GRACE = 0.8;
+  /** For so long after another worker has finished a part of the output, it may be borrowing. */
+  private static final int BORROWING_TICKS = 5 * Ticks.PER_SECOND;
 
   private static final String UNEVEN = "its workers were unevenly loaded";
 
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
 
-  private record Preparation(String cause, List<Member> leaving, long untilTick) {
-    /** Only a move that takes members out has a deadline. */
-    boolean isForBalance() {
-      return untilTick == Long.MAX_VALUE;
-    }
-  }
-
-  final Balancer balancer;
+  private final Balancer balancer;
   private final HealthLedger ledger;
   private final JobHealth health;
   private final JobMetadata metadata;
@@ -81,6 +64,7 @@ final class Rebalancing {
   private final ExecutorAllocation executors;
   private final List<Member> members;
   private final EpochMembers next;
+  private final Preparation preparation;
   private final Newcomers newcomers;
   private final LateOwners lateOwners;
   private final boolean mayCheckpoint;
@@ -90,7 +74,6 @@ final class Rebalancing {
   private long now;
 
   private boolean restored;
-  private boolean lacksSpares;
 
   /** How long the set-up has taken, less its waiting for slow members. */
   private double setUpTicks;
@@ -105,16 +88,16 @@ final class Rebalancing {
 
   private boolean inPass;
 
+  /** Whether the program has run the rounds that it expects. */
+  private boolean roundsAreOver;
+
+  /** How many parts of the output the members that are not slow have finished, and since when. */
+  private long partsOfOthers;
+
+  private long partTick = -BORROWING_TICKS;
+
   private @Nullable PendingMove move;
   private long noMoveBeforeTick;
-
-  /** Whether a move could not be prepared. This epoch then proposes no other. */
-  private boolean calledOff;
-
-  private @Nullable Preparation preparation;
-
-  /** The recorded checkpoint when it was last seen to be under way. */
-  private long checkpointWhilePreparing;
 
   Rebalancing(
       HealthLedger ledger,
@@ -133,6 +116,7 @@ final class Rebalancing {
     this.executors = executors;
     members = barrier.plan.members();
     balancer = new Balancer(metadata, barrier, next.experience);
+    preparation = new Preparation(ledger, metadata, barrier, checkpoints, next, balancer);
     newcomers = new Newcomers(ledger, metadata, next, members);
     lateOwners = new LateOwners(ledger, barrier);
     mayCheckpoint = metadata.spec().checkpointEvery() != JobSpec.NEVER || metadata.job().serves();
@@ -144,59 +128,21 @@ final class Rebalancing {
     restored = true;
     savedTick = now;
     balancer.times.begin();
-    if (!loadsAll) {
-      next.experience.reloaded(setUpTicks);
-    }
-    if (preparation != null && !preparation.isForBalance() && loadsAll) {
-      // There is now a checkpoint to save, for which the leavers need some of their time.
-      preparation =
-          new Preparation(
-              preparation.cause, preparation.leaving, (now + preparation.untilTick) / 2);
-    } else if (preparation != null && preparation.isForBalance()) {
-      // The load has only fetched for it.
-      if (mayCheckpoint) {
-        prepare(next.aim().orElseThrow(), List.of());
-      } else {
-        callOff();
-      }
-    }
-    lacksSpares = true;
-    keepSpares();
+    preparation.loaded(mayCheckpoint);
   }
 
   /** The next death may come before this load or recovery ends, so spares do not wait for that. */
   void onOwners(boolean preparable) {
     next.experience.onOwners(preparable);
-    lacksSpares |= !restored && preparable;
-    keepSpares();
-  }
-
-  /**
-   * With a second copy of what is built, a recovery need not make the lost part again. A store has
-   * one.
-   */
-  private void keepSpares() {
-    if (lacksSpares
-        && hasInputToFetch()
-        && members.size() > 1
-        && metadata.spec().store().isEmpty()
-        && next.experience.areLossesFrequent()
-        && preparation == null
-        && !barrier.isPreparing()) {
-      lacksSpares = false;
-
-      barrier.prepare(
-          Assignment.understudies(metadata.owners.get().orElseThrow()),
-          IntStream.range(0, members.size()).toArray(),
-          restored);
+    if (preparable && !restored) {
+      preparation.wantSpares();
     }
   }
 
-  /** A recovery that a death has cut short would have taken at least as long as it had lasted. */
-  void membersDied() {
-    if (!restored) {
-      next.experience.reloaded(setUpTicks);
-    }
+  /** A round or a pass has reached its barrier. */
+  void reached(long round, DriverEpoch.Results results) {
+    balancer.reached(round, results.expectedRounds());
+    roundsAreOver = results.last();
   }
 
   /** A round or a pass begins. */
@@ -218,6 +164,7 @@ final class Rebalancing {
    */
   Optional<Epoch.Outcome> tick(boolean saveStuck, boolean goesOn) {
     now++;
+    preparation.tick();
     if (metadata.inputs.get().isEmpty()) {
       next.experience.tickOfFirstLoad();
     }
@@ -233,11 +180,12 @@ final class Rebalancing {
               members,
               new JobHealth.Activity(metadata.inputs.get().isEmpty(), active, this::holdsUpStep));
       setUpTicks += restored ? 0 : 1 - lost;
+      next.experience.loaded(metadata.inputs.get().isEmpty() ? 1 - lost : 0);
     } else {
       health.chargeInFull(move.slow);
     }
     List<Member> available = executors.withExecutors(ledger.eligible());
-    Action decision = health.decide(available, costs());
+    Action decision = decide(available);
     if (decision == Action.ROLL_BACK && move == null && restored && !mayCheckpoint) {
       // With no checkpoint it cannot move, but by now starting again costs less than waiting.
       List<Member> slow = slowMembers(available);
@@ -255,12 +203,12 @@ final class Rebalancing {
     }
     if (move == null) {
       if (restored
-          && preparation != null
+          && preparation.cause().isPresent()
           && ledger.withNotice().stream().anyMatch(members::contains)) {
         // Its machine may be taken away before its grace has ended.
         checkpoints.requestCheckpoint();
       }
-      keepSpares();
+      preparation.keepSpares();
       return Optional.empty();
     }
     if (!restored || moveIfSaved(goesOn).isPresent() || (saveStuck && mayMoveUnsaved(move))) {
@@ -280,6 +228,23 @@ final class Rebalancing {
   }
 
   /**
+   * In an output, ending the epoch would cost every worker the parts that it is at. So slow members
+   * stay for as long as others finish parts, which may be theirs.
+   */
+  private Action decide(List<Member> available) {
+    Action decision = health.decide(available, costs());
+    if (!inPass || !barrier.isOpen()) {
+      return decision;
+    }
+    List<Member> slow = slowMembers(available);
+    long parts = barrier.finishedParts(Predicate.not(slow::contains));
+    partTick = parts > partsOfOthers ? now : partTick;
+    partsOfOthers = parts;
+    boolean waits = now - partTick < BORROWING_TICKS;
+    return decision == Action.ROLL_BACK && waits ? Action.MOVE : decision;
+  }
+
+  /**
    * A member may have become slow since the move began. It is not judged sooner, since one that is
    * named now may be left out without handing over.
    */
@@ -291,7 +256,7 @@ final class Rebalancing {
   Optional<String> describe() {
     return Optional.ofNullable(move)
         .map(PendingMove::cause)
-        .or(() -> Optional.ofNullable(preparation).map(Preparation::cause))
+        .or(preparation::cause)
         .map(Downtime::describeMove);
   }
 
@@ -342,6 +307,10 @@ final class Rebalancing {
    */
   private Judge.Costs costs() {
     double reloadTicks = setUpTicks / (loadsAll && restored ? RELOADS_PER_LOAD : 2);
+    if (loadsAll && !restored) {
+      // A member holds what it has made in earlier epochs too.
+      reloadTicks = Math.max(reloadTicks, next.experience.loadTicks() / RELOADS_PER_LOAD);
+    }
     long unsavedTicks = Math.max(0, roundTick - savedTick);
     return new Judge.Costs(
         reloadTicks / Ticks.PER_SECOND, (double) unsavedTicks / Ticks.PER_SECOND, inPass);
@@ -365,22 +334,20 @@ final class Rebalancing {
     }
     List<Member> pausing =
         mayCheckpoint || !restored ? health.excludePausing(available, least, costs()) : List.of();
-    if (pausing.stream().anyMatch(members::contains)) {
-      return unprepared(Epoch.names(pausing) + " kept pausing", List.of());
+    List<Member> unwanted = members.stream().filter(ledger::isLeaving).toList();
+    if (unwanted.isEmpty() && restored && mayCheckpoint) {
+      unwanted = members.stream().filter(each -> ledger.reason(each).isPresent()).toList();
     }
-    List<Member> leaving = members.stream().filter(ledger::isLeaving).toList();
-    List<Member> suspended =
-        members.stream().filter(each -> ledger.reason(each).isPresent()).toList();
-    if (!leaving.isEmpty()) {
-      prepareToLose(whyUnwanted(leaving), leaving, health.choose(available, least));
-    } else if (!suspended.isEmpty() && restored && mayCheckpoint) {
-      return unprepared(whyUnwanted(suspended), List.of());
-    } else if (preparation == null) {
+    if (pausing.stream().anyMatch(members::contains)) {
+      return atOnce(Epoch.names(pausing) + " kept pausing", List.of());
+    } else if (!unwanted.isEmpty()) {
+      preparation.toLose(whyUnwanted(unwanted), unwanted, health.choose(available, least), true);
+    } else if (preparation.cause().isEmpty()) {
       return restored
           ? betterOwners(health.chooseAgain(available, least))
           : helpWithLoad(health.choose(available, least)).or(this::relieveLateOwners);
     }
-    return moveIfPrepared();
+    return preparation.takeIfDue().map(cause -> new PendingMove(cause, now, List.of()));
   }
 
   /**
@@ -398,35 +365,45 @@ final class Rebalancing {
             && !goesOn
             && !leaving.isEmpty()
             && next.candidates().stream().noneMatch(withNotice::contains)
-        ? unprepared(whyUnwanted(leaving), List.of())
+        ? atOnce(whyUnwanted(leaving), List.of())
         : Optional.empty();
   }
 
-  /** A slow processor still hands its partitions over sooner than they could be made again. */
+  /**
+   * Partitions come sooner from a slow processor than they could be made again, and sooner from the
+   * store than from a slow disk or link.
+   */
   private Optional<PendingMove> leaveOut(List<Member> slow, Action decision, List<Member> chosen) {
-    boolean handsOver =
-        decision == Action.MOVE
-            && (restored || loadsAll)
-            && hasInputToFetch()
-            && slow.stream()
+    boolean hasSource =
+        (restored && !metadata.spec().store().isEmpty())
+            || slow.stream()
                 .flatMap(each -> ledger.findingOn(each).stream())
                 .allMatch(finding -> finding.resource() == Resource.PROCESSOR);
-    if (!handsOver) {
-      return unprepared(areSlow(slow), slow);
+    if (decision != Action.MOVE
+        || !(restored || loadsAll)
+        || !Preparation.hasInputToFetch(metadata)
+        || !hasSource) {
+      next.leaveSlowOut();
+      return atOnce(areSlow(slow), slow);
+    }
+    boolean anyLeaves = members.stream().anyMatch(ledger::isLeaving);
+    if (inPass && roundsAreOver && !anyLeaves) {
+      // The layout would only take processors from the output.
+      return Optional.empty();
     }
     List<Member> leaving =
         members.stream().filter(each -> slow.contains(each) || ledger.isLeaving(each)).toList();
-    prepareToLose(areSlow(slow), leaving, chosen);
-    if (restored && !barrier.isPrepared() && leaving.stream().noneMatch(ledger::isLeaving)) {
+    preparation.toLose(areSlow(slow), leaving, chosen, anyLeaves);
+    if (restored && !barrier.isPrepared() && !anyLeaves) {
       // Rounds go on until the judge runs out of patience, and may end first.
       return Optional.empty();
     }
-    return moveIfPrepared().map(due -> new PendingMove(due.cause, now, slow));
+    return preparation.takeIfDue().map(cause -> new PendingMove(cause, now, slow));
   }
 
-  private Optional<PendingMove> unprepared(String cause, List<Member> slow) {
-    preparation = null;
-    next.aimAt(Optional.empty(), false);
+  /** For a move that has nothing to fetch, or nowhere to fetch it from. */
+  private Optional<PendingMove> atOnce(String cause, List<Member> slow) {
+    preparation.abandon();
     return Optional.of(new PendingMove(cause, now, slow));
   }
 
@@ -445,108 +422,14 @@ final class Rebalancing {
     return Epoch.names(workers) + " " + ledger.reason(workers.getFirst()).orElseThrow();
   }
 
-  /**
-   * Even a job that otherwise takes no checkpoints lets workers leave. More may follow the first.
-   */
-  private void prepareToLose(String cause, List<Member> leaving, List<Member> chosen) {
-    Preparation earlier = preparation;
-    if (earlier != null && earlier.leaving.equals(leaving)) {
-      return;
-    }
-    OptionalLong grace =
-        leaving.stream()
-            .flatMap(each -> ledger.graceTicksOf(each).stream())
-            .mapToLong(each -> each)
-            .min();
-    long ticks = LEAVING_PREPARATION_TICKS;
-    if (grace.isPresent()) {
-      ticks =
-          metadata.inputs.get().isEmpty()
-              ? (long) (LOAD_PREPARATION_OF_GRACE * grace.getAsLong())
-              : Math.min(ticks, (long) (PREPARATION_OF_GRACE * grace.getAsLong()));
-    }
-    long untilTick = Math.min(now + ticks, earlier == null ? Long.MAX_VALUE : earlier.untilTick);
-
-    preparation = new Preparation(cause, leaving, untilTick);
-    List<Member> staying = members.stream().filter(Set.copyOf(chosen)::contains).toList();
-    // If most leave, newcomers must take their partitions, or the few that stay would have too
-    // many.
-    if (hasInputToFetch() && 2 * staying.size() > chosen.size()) {
-      prepare(next.ownersAmong(staying), leaving);
-    }
-  }
-
-  private void prepare(Owners owners, List<Member> leaving) {
-    next.aimAt(Optional.of(owners), true);
-    int[] ranks = leaving.stream().mapToInt(members::indexOf).toArray();
-    balancer.preparing(Optional.of(owners));
-    barrier.prepare(Assignment.survivingOwners(owners, members), ranks, restored);
-  }
-
-  /** A serving job's input is in its checkpoints. */
-  boolean hasInputToFetch() {
-    return !metadata.job().serves()
-        && metadata.inputs.get().filter(inputs -> inputs.loaded().isEmpty()).isEmpty();
-  }
-
-  private Optional<PendingMove> moveIfPrepared() {
-    Preparation pending = preparation;
-    if (pending != null && pending.isForBalance()) {
-      return balanceIfPrepared(pending);
-    } else if (pending == null || (barrier.isPreparing() && now < pending.untilTick)) {
-      return Optional.empty();
-    } else if (restored && !barrier.isPrepared() && members.stream().noneMatch(ledger::isLeaving)) {
-      calledOff = true;
-      callOff();
-      return Optional.empty();
-    }
-    preparation = null;
-    return Optional.of(new PendingMove(pending.cause, now, List.of()));
-  }
-
-  /** Rounds go on while an earlier checkpoint is in flight, since the move needs its own. */
-  private Optional<PendingMove> balanceIfPrepared(Preparation pending) {
-    Owners aim = next.aim().orElseThrow();
-    calledOff = !barrier.isPreparing() && !barrier.isPrepared();
-    Balancer.Verdict verdict =
-        restored
-            ? balancer.verdictOn(aim, barrier.isPreparing(), checkpointSeconds())
-            : next.experience.isPreparable()
-                ? Balancer.Verdict.PAYS
-                : Balancer.Verdict.NOT_YET_KNOWN;
-    if (calledOff || verdict == Balancer.Verdict.WILL_NOT_PAY) {
-      LOG.info("the move {}", calledOff ? "could not be prepared" : "would no longer pay");
-      callOff();
-      return Optional.empty();
-    } else if (barrier.isPreparing() || verdict != Balancer.Verdict.PAYS) {
-      checkpointWhilePreparing = savedCheckpoint;
-      return Optional.empty();
-    } else if (!checkpoints.state.isIdle() && checkpointWhilePreparing == savedCheckpoint) {
-      return Optional.empty();
-    }
-    preparation = null;
-    balancer.adopting(aim);
-    return Optional.of(new PendingMove(pending.cause, now, List.of()));
-  }
-
-  /** Preparing for the present owners stops the work, and frees what it has made. */
-  private void callOff() {
-    preparation = null;
-    next.aimAt(Optional.empty(), false);
-    balancer.preparing(Optional.empty());
-    barrier.prepare(barrier.plan.owners(), new int[0], restored);
-  }
-
   private double checkpointSeconds() {
     return checkpoints.state.lastTookNanos() / 1e9;
   }
 
   /** A first load goes on in the next epoch, which costs only the tasks that are running. */
   private Optional<PendingMove> helpWithLoad(List<Member> chosen) {
-    return metadata.inputs.get().isEmpty()
-            && Set.copyOf(chosen).containsAll(members)
-            && newcomers.shouldHelpWithLoad(chosen)
-        ? unprepared(Epoch.names(newcomers.among(chosen)) + " joined", List.of())
+    return metadata.inputs.get().isEmpty() && newcomers.shouldHelpWithLoad(chosen)
+        ? atOnce(Epoch.names(newcomers.among(chosen)) + " joined", List.of())
         : Optional.empty();
   }
 
@@ -558,16 +441,15 @@ final class Rebalancing {
     if (metadata.inputs.get().isPresent()
         || !next.experience.haveOwnersBegun()
         || next.isTight()
-        || calledOff
-        || !hasInputToFetch()) {
+        || preparation.hasFailed()
+        || !Preparation.hasInputToFetch(metadata)) {
       return Optional.empty();
     }
     Map<Member, Double> late = lateOwners.tick();
     List<Member> others = members.stream().filter(each -> !late.containsKey(each)).toList();
     if (!late.isEmpty() && health.canMakeDoWith(others, members)) {
       late.forEach(next.experience.speeds::measured);
-      preparation = new Preparation(UNEVEN, List.of(), Long.MAX_VALUE);
-      prepare(EpochMembers.including(members, next.ownersAmong(others)), List.of());
+      preparation.toBalance(UNEVEN, EpochMembers.including(members, next.ownersAmong(others)));
     }
     return Optional.empty();
   }
@@ -577,11 +459,11 @@ final class Rebalancing {
    */
   private Optional<PendingMove> betterOwners(List<Member> chosen) {
     if (!mayCheckpoint
-        || calledOff
+        || preparation.hasFailed()
         || checkpoints.state.topUpProblem().isPresent()
         || !Set.copyOf(chosen).containsAll(members)
         || barrier.isPreparing()
-        || (hasInputToFetch() && newcomers.areStillStarting(executors))) {
+        || (Preparation.hasInputToFetch(metadata) && newcomers.areStillStarting(executors))) {
       return Optional.empty();
     }
     Optional<Owners> better =
@@ -591,10 +473,9 @@ final class Rebalancing {
     }
     List<Member> joining = newcomers.among(better.get().members());
     String cause = joining.isEmpty() ? UNEVEN : Epoch.names(joining) + " joined";
-    boolean prepares = hasInputToFetch() && !next.isTight();
+    boolean prepares = Preparation.hasInputToFetch(metadata) && !next.isTight();
     if (prepares && joining.isEmpty()) {
-      preparation = new Preparation(cause, List.of(), Long.MAX_VALUE);
-      prepare(better.get(), List.of());
+      preparation.toBalance(cause, better.get());
       return Optional.empty();
     }
     if (joining.isEmpty()) {

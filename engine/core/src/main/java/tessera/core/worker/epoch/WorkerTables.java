@@ -145,10 +145,13 @@ final class WorkerTables {
         yield step;
       }
       case RESTORE -> {
+        Map<Manifest.Segment, byte[]> fetched = early.map(EarlyRestore::stop).orElse(Map.of());
+        early = Optional.empty();
         // A large checkpoint takes several steps.
         RoundRunner filled = runner == null ? newRunner() : runner();
         yield new RestoreStep(
-            context, store, targetOf(filled, Wire.decode(Boolean.class, command.common())), own);
+                context, store, targetOf(filled, Wire.decode(Boolean.class, command.common())), own)
+            .knowing(fetched);
       }
       case ROUND, QUIET_ROUND -> runner().round(command.common(), own);
       case SHARE -> runner().share(command.input(), command.common());
@@ -289,7 +292,6 @@ final class WorkerTables {
   }
 
   private RoundRunner newRunner() {
-    early.ifPresent(EarlyRestore::stop);
     loading = null;
     CachedInputs held = Objects.requireNonNull(cached);
     if (!held.inputs().isEmpty() && !inputsWereKept) {
