@@ -75,8 +75,9 @@ public record Balance(int[] before, double[] sizes, double[] paces, boolean laid
    * Owners to choose from, those that cost least first.
    *
    * @param limits no worker is given more than this load
+   * @param slownessOfReserves only workers of over so many times the usual pace may become those
    */
-  public List<int[]> plans(double[] limits) {
+  public List<int[]> plans(double[] limits, double slownessOfReserves) {
     int[] even = new Plan(limits, /* carrying= */ false).evenOut();
     if (!laidOut) {
       return List.of(even);
@@ -86,7 +87,9 @@ public record Balance(int[] before, double[] sizes, double[] paces, boolean laid
     double usual = Arrays.stream(paces).sorted().toArray()[(paces.length - 1) / 2];
     int[] reserves =
         IntStream.range(0, paces.length)
-            .filter(each -> rebuilds(had[each], given[each]) && paces[each] > usual)
+            .filter(
+                each ->
+                    rebuilds(had[each], given[each]) && paces[each] > slownessOfReserves * usual)
             .toArray();
     return Stream.of(
             Optional.of(new Plan(limits, /* carrying= */ true).evenOut()),

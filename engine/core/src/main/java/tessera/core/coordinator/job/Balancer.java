@@ -37,6 +37,9 @@ final class Balancer {
   /** The same before there are all windows. */
   private static final double LEAST_EARLY_GAIN = 0.3;
 
+  /** Until then, noise can make a usual worker seem nearly so slow, so it becomes no reserve. */
+  private static final double EARLY_RESERVE_SLOWNESS = 2;
+
   /** If the rounds that remain are known, a gain is trusted for this many times its age. */
   private static final double TRUST = 8;
 
@@ -249,7 +252,8 @@ final class Balancer {
             .mapToDouble(each -> Math.min(most, MAX_ROOM * all * tableShare.applyAsDouble(each)))
             .toArray();
     if (times.windows().size() > 1) {
-      return new Balance(before, sizes, times.pacesOf(workers), experience.laysOut()).plans(limits);
+      return new Balance(before, sizes, times.pacesOf(workers), experience.laysOut())
+          .plans(limits, times.windows().size() < RoundTimes.WINDOWS ? EARLY_RESERVE_SLOWNESS : 1);
     } else if (Arrays.stream(before).distinct().count() == workers.size()) {
       return List.of();
     }
@@ -261,7 +265,7 @@ final class Balancer {
         workers.stream()
             .mapToDouble(each -> experience.speeds.slownessOf(each).orElse(1.0) / each.threads())
             .toArray();
-    return new Balance(before, expected, paces, experience.laysOut()).plans(limits);
+    return new Balance(before, expected, paces, experience.laysOut()).plans(limits, 1);
   }
 
   /**
