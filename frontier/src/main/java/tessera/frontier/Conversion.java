@@ -1,7 +1,6 @@
 package tessera.frontier;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +30,11 @@ import tessera.frontier.protocol.Url;
 final class Conversion {
   private static final int READ_EACH_PASS = 1 << 18;
 
+  /** A queue counts as so many URLs, since it stays in memory until the pass ends. */
+  private static final int COST_OF_QUEUE = 8;
+
+  private static final int QUEUES_READ_TOGETHER = 256;
+
   /** By all partitions together, which may all send to one. */
   private static final long SENT_BYTES_EACH_PASS = 32 << 20;
 
@@ -51,20 +55,15 @@ final class Conversion {
   private final FrontierTables saved;
   private final Derived<FrontierPartition> held;
   private final ObjectTable<Long, Progress> progress;
-
-  /** By receiver and sender. */
   private final ObjectTable<Long, List<QueueTransfer>> transfers;
-
   private final LongAggregate unfinished;
   private final Kernel<Codec.Nothing> convert;
 
   Conversion(Tables tables, FrontierTables saved, Derived<FrontierPartition> held) {
     this.saved = saved;
     this.held = held;
-    progress = FrontierTables.table(tables, "conversion", Codec.ofRecord(Progress.class));
-    transfers =
-        FrontierTables.table(
-            tables, "transfers", Codec.listOf(Codec.ofRecord(QueueTransfer.class)));
+    progress = saved.progress();
+    transfers = saved.transfers();
     unfinished = tables.longAggregate("unconverted", Merge.sum());
     convert = tables.kernel("convert", this::convert);
   }
@@ -107,8 +106,7 @@ final class Conversion {
           batch.forEach(transfer -> pass.frontier.adopt(pass.round, transfer));
         });
     Progress after = pass.readFrom(before);
-    pass.frontier.queues.save(pass.round);
-    pass.round.flush();
+    pass.frontier.endRound(pass.round);
     pass.outgoing.forEach(
         (receiver, batch) ->
             partition.of(transfers).put(FrontierTables.key(receiver, partition.index()), batch));
@@ -136,23 +134,31 @@ final class Conversion {
     Pass(Partition partition) {
       this.partition = partition;
       frontier = partition.get(held);
-      round = saved.open().apply(partition);
+      round = frontier.beginRound(partition);
       bytesLeft = SENT_BYTES_EACH_PASS / partition.count();
     }
 
     Progress readFrom(Progress start) {
-      Iterator<Queue> left =
-          frontier.queues.all().filter(queue -> queue.number >= start.queue).iterator();
-      while (left.hasNext()) {
-        Queue queue = left.next();
-        Progress reached =
-            read(queue, queue.number == start.queue ? start : Progress.at(queue.number));
-        if (reached.position < queue.members.count()) {
-          return reached;
+      for (int from = start.queue; ; ) {
+        List<Integer> numbers = frontier.queues.numbersFrom(from, QUEUES_READ_TOGETHER);
+        if (numbers.isEmpty()) {
+          return Progress.DONE;
+        } else if (readsLeft <= 0) {
+          return Progress.at(from);
         }
-        finish(queue, reached);
+        for (Queue queue : frontier.queues.withNumbers(round, numbers)) {
+          if (!queue.isDeleted()) {
+            Progress reached =
+                read(queue, queue.number == start.queue ? start : Progress.at(queue.number));
+            if (reached.position < queue.members.count()) {
+              return reached;
+            }
+            finish(queue, reached);
+          }
+          readsLeft -= COST_OF_QUEUE;
+        }
+        from = numbers.getLast() + 1;
       }
-      return Progress.DONE;
     }
 
     private Progress read(Queue queue, Progress from) {
@@ -198,7 +204,7 @@ final class Conversion {
           partition.of(saved.formerKeys()).update(queue.name, true);
         }
         if (isHost) {
-          frontier.delete(round, List.of(queue));
+          frontier.delete(round, queue);
           return;
         }
       }

@@ -28,7 +28,7 @@ public final class Frontier implements Job {
     Derived<FrontierPartition> held =
         tables.derived(
             "partition",
-            partition -> new FrontierPartition(saved.open(), new RankOrder(ranks), partition));
+            partition -> new FrontierPartition(saved, ranks, partition));
     tables.service(
         SERVICE,
         Envelope.CODEC,

@@ -1,34 +1,28 @@
 package tessera.frontier;
 
-import java.net.URL;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
-import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import tessera.api.Codec;
+import org.jspecify.annotations.Nullable;
 import tessera.api.Partition;
+import tessera.api.PublishedInput;
 import tessera.frontier.FrontierTables.Settings;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Change;
 import tessera.frontier.protocol.Command;
 import tessera.frontier.protocol.Command.Completion;
-import tessera.frontier.protocol.Command.Lease;
-import tessera.frontier.protocol.Command.Wanted;
 import tessera.frontier.protocol.Envelope;
 import tessera.frontier.protocol.HostKeys;
 import tessera.frontier.protocol.QueueName;
 import tessera.frontier.protocol.Url;
 
 /**
- * One partition of a frontier. It is built from the tables after each recovery, which reads the
- * queues, the leases and the dates, but not the URLs.
+ * One partition of a frontier. After a recovery it reads the crawls, the leases and their queues,
+ * and nothing else until it is asked.
  */
 final class FrontierPartition {
   /**
@@ -38,70 +32,145 @@ final class FrontierPartition {
    */
   private static final long ROUND_ANSWER_BYTES = 12 << 20;
 
-  private static final Codec<Url> URL = Codec.ofRecord(Url.class);
+  /**
+   * Where a partition's trees and counters stand.
+   *
+   * @param recoveries how many of its objects have saved this
+   */
+  record Roots(Nodes.Saved nodes, Queues.Saved queues, QueueScheduler.Saved clock, long recoveries) {
+    static final Roots INITIAL =
+        new Roots(Nodes.Saved.INITIAL, Queues.Saved.INITIAL, QueueScheduler.Saved.INITIAL, 0);
+  }
 
-  private final Function<Partition, RoundWrites> tables;
+  private final FrontierTables tables;
   private final long shareBytes;
-  private final long settingsKey;
+  private final long ownKey;
+  private final long recoveries;
+  private final Nodes nodes;
   final Queues queues;
   private final Leases leases;
   private final QueueScheduler queueScheduler;
   private final RankOrder order;
   private final DeduplicationLog deduplicationLog;
   private Settings settings;
+  private Nodes.Saved savedNodes;
   private long answeredBytes;
   private boolean listedThisRound;
 
-  FrontierPartition(Function<Partition, RoundWrites> tables, RankOrder order, Partition partition) {
-    this.order = order;
+  /** The round in which it was built, until that goes on. */
+  private @Nullable RoundWrites firstRound;
+
+  FrontierPartition(FrontierTables tables, Optional<PublishedInput> ranks, Partition partition) {
     this.tables = tables;
     shareBytes = ROUND_ANSWER_BYTES / partition.count();
-    RoundWrites round = tables.apply(partition);
-    settingsKey = FrontierTables.key(partition.index(), 0);
-    settings = round.settings().get(settingsKey).orElse(Settings.INITIAL);
-    queues = new Queues(round, partition.index(), partition.count());
+    RoundWrites round = tables.open().apply(partition);
+    firstRound = round;
+    ownKey = FrontierTables.key(partition.index(), 0);
+    settings = round.settings().get(ownKey).orElse(Settings.INITIAL);
+    Roots roots = round.roots().get(ownKey).orElse(Roots.INITIAL);
+    recoveries = roots.recoveries + 1;
+    savedNodes = roots.nodes;
+    KeySpace keys = new KeySpace(partition.index(), partition.count());
+    nodes = new Nodes(keys, roots.nodes);
+    order = new RankOrder(ranks, nodes, recoveries);
+    queueScheduler = new QueueScheduler(roots.clock, settings.delaySeconds(), round.nanos());
+    queues = new Queues(round, keys, nodes, queueScheduler, roots.queues);
+    tables.formerQueues().moveTo(queues, partition, round);
     leases = new Leases(round, queues);
     deduplicationLog = new DeduplicationLog(round, partition.index());
-    queueScheduler = new QueueScheduler(settings.delaySeconds(), round.nanos());
-    queues.all().forEach(queueScheduler::file);
+  }
+
+  RoundWrites beginRound(Partition partition) {
+    RoundWrites round = firstRound != null ? firstRound : tables.open().apply(partition);
+    firstRound = null;
+    queueScheduler.beginRound(round.nanos());
+    return round;
+  }
+
+  /** A round that has changed nothing writes nothing, not even the clock. */
+  void endRound(RoundWrites round) {
+    long createdNodes = nodes.saved().nextId() - savedNodes.nextId();
+    boolean changed = queues.save(round);
+    changed |= nodes.sweep(round, 2 * createdNodes);
+    if (changed) {
+      savedNodes = nodes.saved();
+      round
+          .roots()
+          .replace(ownKey, new Roots(savedNodes, queues.saved(), queueScheduler.saved(), recoveries));
+    }
+    round.flush();
   }
 
   List<Answer> handle(Partition partition, List<Envelope> envelopes) {
-    RoundWrites round = tables.apply(partition);
-    leases.expire(round, (held, date) -> reschedule(round, held, date));
+    RoundWrites round = beginRound(partition);
+    leases.expire(round, (held, date) -> reschedule(round, queues, held, date));
     order.beginRound(partition);
     answeredBytes = 0;
     listedThisRound = false;
+    List<Optional<Command>> commands =
+        envelopes.stream()
+            .map(each -> each.open().filter(_ -> each.partitions() == partition.count()))
+            .toList();
+    prefetch(round, commands.stream().flatMap(Optional::stream).toList());
     List<Answer> answers = new ArrayList<>();
-    for (Envelope envelope : envelopes) {
+    for (int at = 0; at < commands.size(); at++) {
       answers.add(
-          envelope.partitions() == partition.count()
-              ? envelope
-                  .open()
-                  .map(command -> hasNumbersFor(command) ? run(round, command) : new Answer.Full())
+          envelopes.get(at).partitions() == partition.count()
+              ? commands
+                  .get(at)
+                  .map(it -> hasNumbersFor(round, it) ? run(round, it) : new Answer.Full())
                   .orElseGet(Answer.Unreadable::new)
               : new Answer.Resized(partition.count()));
     }
     order.endRound(round, queues.unsaved);
-    queues.save(round);
-    round.flush();
+    endRound(round);
     return answers;
   }
 
-  private void reschedule(RoundWrites round, Leases.Held ended, long date) {
-    ended.queue().scheduled.add(round, ended.slot(), date);
-    queueScheduler.file(ended.queue());
+  /** Reads together what the round's items need: their queues, and then their rows. */
+  private void prefetch(RoundWrites round, List<Command> commands) {
+    List<Command.Item> items = new ArrayList<>();
+    for (Command command : commands) {
+      if (command instanceof Command.Put put) {
+        items.addAll(put.items());
+      }
+    }
+    queues.prefetch(round, items.stream().map(item -> item.url().queue()).toList());
+    List<Long> urls = new ArrayList<>();
+    List<Long> completed = new ArrayList<>();
+    List<BTree.Path> dates = new ArrayList<>();
+    for (Command.Item item : items) {
+      Queue queue = queues.find(round, item.url().queue()).orElse(null);
+      if (queue != null) {
+        urls.add(queue.firstKey(item.url()));
+        if (item.completion().isPresent()) {
+          completed.add(urls.getLast());
+          var entry = new BTree.Entry(item.completion().get().date(), urls.getLast().intValue());
+          dates.add(new BTree.Path(queue.scheduled.byDate, entry));
+        }
+      }
+    }
+    round.urls().prefetch(urls.stream());
+    round.dates().prefetch(completed.stream());
+    BTree.prefetch(round, dates.stream());
   }
 
-  private boolean hasNumbersFor(Command command) {
-    return switch (command) {
-      case Command.Put put ->
-          queues.canAdd(put.items().stream().map(item -> item.url().queue()).toList());
-      case Command.Once(_, _, Change.Delay delay) -> queues.canAdd(List.of(delay.queue()));
-      case Command.Once(_, _, Change.Block block) -> queues.canAdd(List.of(block.queue()));
-      case Command.Once(_, _, Change.Limit limit) -> queues.canAdd(List.of(limit.queue()));
-      default -> true;
-    };
+  /** Has the URL of a lease that was not completed wait for a date. */
+  static void reschedule(RoundWrites round, Queues queues, Leases.Held ended, long date) {
+    ended.queue().scheduled.add(round, ended.slot(), date);
+    queues.changed(round, ended.queue());
+  }
+
+  private boolean hasNumbersFor(RoundWrites round, Command command) {
+    return queues.canAdd(
+        round,
+        switch (command) {
+          case Command.Put put -> put.items().stream().map(item -> item.url().queue()).toList();
+          case Command.Once(_, _, Change.Delay delay) -> List.of(delay.queue());
+          case Command.Once(_, _, Change.Block block) -> List.of(block.queue());
+          case Command.Once(_, _, Change.Limit limit) -> List.of(limit.queue());
+          default -> List.of();
+        });
   }
 
   private Answer run(RoundWrites round, Command command) {
@@ -109,7 +178,7 @@ final class FrontierPartition {
       case Command.Put put -> putAll(round, put);
       case Command.Lease lease ->
           settings.active()
-              ? ifRoom(new LeaseBatch(round, lease)::make)
+              ? ifRoom(new LeaseBatch(round, queues, queueScheduler, leases, order, lease, shareBytes)::make)
               : new Answer.Leased(List.of(), 0, false, 0);
       case Command.Delivered(long token, long termMillis) ->
           new Answer.Done(leases.shorten(round, token, termMillis));
@@ -117,8 +186,8 @@ final class FrontierPartition {
       case Command.BeginChange _ -> new Answer.Done(deduplicationLog.nextSerial());
       case Command.Once once ->
           deduplicationLog.once(round, once, () -> make(round, once.change()));
-      case Command.Total total -> QueueQueries.total(queues, total);
-      case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(queues, list));
+      case Command.Total total -> QueueQueries.total(round, queues, total);
+      case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(round, queues, list));
       case Command.Search search -> QueueQueries.search(round, queues, search);
       case Command.ListUrls list -> listUrls(round, list);
       case Command.Find find -> ifRoom(() -> QueueQueries.find(round, queues, find));
@@ -156,6 +225,7 @@ final class FrontierPartition {
   }
 
   private Answer putAll(RoundWrites round, Command.Put asked) {
+    queueScheduler.setDate(asked.today());
     List<Integer> deferred = new ArrayList<>();
     List<Integer> refused = new ArrayList<>();
     for (int at = 0; at < asked.items().size(); at++) {
@@ -187,7 +257,7 @@ final class FrontierPartition {
             ? complete(round, queue, slot, item, today)
             : Outcome.UNCHANGED;
     if (outcome == Outcome.MOVED || queue.members.count() > known) {
-      changed(queue);
+      queues.changed(round, queue);
     }
     return outcome;
   }
@@ -236,15 +306,15 @@ final class FrontierPartition {
       case Change.Activate(boolean active) ->
           set(round, new Settings(active, settings.delaySeconds()));
       case Change.Limit(QueueName name, long urls) ->
-          change(round, name, queue -> setLimit(round, queue, urls));
+          change(round, name, queue -> queue.limit = Math.max(0, urls));
       case Change.Delete(QueueName name) -> {
-        return delete(round, queues.find(name).stream().toList());
+        return queues.find(round, name).map(queue -> delete(round, queue)).orElse(0L);
       }
       case Change.DeleteAs(QueueName spelt) -> {
-        return queues.find(spelt.asHost()).map(queue -> deleteAs(round, queue, spelt)).orElse(0L);
+        return queues.find(round, spelt.asHost()).map(queue -> deleteAs(round, queue, spelt)).orElse(0L);
       }
       case Change.DeleteCrawl(String crawl) -> {
-        return delete(round, queues.select(crawl, Optional.empty()).toList());
+        return queues.crawl(crawl).map(all -> delete(round, all)).orElse(0L);
       }
     }
     return 0;
@@ -253,35 +323,30 @@ final class FrontierPartition {
   private void change(RoundWrites round, QueueName name, Consumer<Queue> change) {
     Queue queue = queues.findOrAdd(round, name);
     change.accept(queue);
-    changed(queue);
+    queues.changed(round, queue);
   }
 
-  private static void setLimit(RoundWrites round, Queue queue, long urls) {
-    if (urls > 0) {
-      round.limits().replace(queue.key(0), urls);
-    } else if (queue.limit > 0) {
-      round.limits().remove(queue.key(0));
-    }
-    queue.limit = Math.max(0, urls);
-  }
-
-  /** Returns how many of their URLs were still to be fetched. */
-  long delete(RoundWrites round, List<Queue> deleted) {
-    for (Queue queue : deleted) {
-      setLimit(round, queue, 0);
-      queues.delete(queue);
-      queueScheduler.file(queue);
-    }
-    if (deleted.stream().anyMatch(queue -> queue.leased > 0)) {
+  /** Returns how many of its URLs were still to be fetched. */
+  long delete(RoundWrites round, Queue queue) {
+    queues.delete(round, queue);
+    if (queue.leased > 0) {
       leases.endDeleted(round);
     }
-    return deleted.stream().mapToLong(Queue::open).sum();
+    return queue.open();
+  }
+
+  private long delete(RoundWrites round, Crawl crawl) {
+    queues.delete(round, crawl);
+    if (crawl.leased > 0) {
+      leases.endDeleted(round);
+    }
+    return crawl.totals().open();
   }
 
   private long deleteAs(RoundWrites round, Queue queue, QueueName spelt) {
     return round.isFormerKey().test(spelt)
         ? remove(round, queue, url -> HostKeys.spelling(url.text()).equals(spelt.key()), true)
-        : delete(round, List.of(queue));
+        : delete(round, queue);
   }
 
   /**
@@ -298,11 +363,11 @@ final class FrontierPartition {
     if (positions.isEmpty()) {
       return 0;
     } else if (queueToo && positions.cardinality() == queue.members.count()) {
-      return delete(round, List.of(queue));
+      return delete(round, queue);
     }
     int open = queue.open();
     queue.remove(round, positions, slot -> leases.end(round, queue, slot));
-    changed(queue);
+    queues.changed(round, queue);
     return open - queue.open();
   }
 
@@ -313,9 +378,11 @@ final class FrontierPartition {
     Queue queue = queues.findOrAdd(round, transfer.to());
     queue.delaySeconds = Math.max(queue.delaySeconds, transfer.delaySeconds());
     queue.blockedUntil = Math.max(queue.blockedUntil, transfer.blockedUntil());
-    queue.everLeased |= transfer.everLeased();
+    if (transfer.everLeased()) {
+      queueScheduler.rest(queue, 0);
+    }
     if (transfer.limit() > 0 && (queue.limit == 0 || transfer.limit() < queue.limit)) {
-      setLimit(round, queue, transfer.limit());
+      queue.limit = transfer.limit();
     }
     for (UrlState arrived : transfer.urls()) {
       int slot = queue.discover(round, arrived.url().in(queue.name));
@@ -327,156 +394,11 @@ final class FrontierPartition {
         after.lease().ifPresent(lease -> leases.grant(round, queue, slot, lease));
       }
     }
-    changed(queue);
+    queues.changed(round, queue);
   }
 
   private void set(RoundWrites round, Settings newSettings) {
     settings = newSettings;
-    round.settings().replace(settingsKey, settings);
-  }
-
-  private void changed(Queue queue) {
-    queues.changed(queue);
-    queueScheduler.file(queue);
-  }
-
-  /**
-   * Gathers the answer to one {@link Lease}, and never goes over its room. It stops at a URL that
-   * does not fit. If that is the first, it stays first, and the answer says how much room to ask
-   * again with.
-   */
-  private final class LeaseBatch {
-
-    private final RoundWrites round;
-    private final Lease asked;
-    private final Wanted wanted;
-    private final Leases.Saved lease;
-    private final List<Url> urls = new ArrayList<>();
-    private long roomBytes;
-    private int servedQueues;
-
-    /** The size of the URL that did not fit, once one has not. */
-    private int leftOutBytes;
-
-    LeaseBatch(RoundWrites round, Lease asked) {
-      roomBytes = Math.max(shareBytes, asked.roomBytes());
-      this.round = round;
-      this.asked = asked;
-
-      wanted = asked.wanted();
-      lease = new Leases.Saved(asked.token(), wanted.termMillis() + asked.graceMillis(), 0);
-    }
-
-    Answer.Leased make() {
-      queueScheduler.advance(round.nanos(), asked.today());
-      takeBackWhatWouldBreakADelay();
-      List<Leases.Held> renewed = leases.renew(round, lease);
-      boolean more = false;
-      if (!renewed.isEmpty()) {
-        // They fitted before, unless a repeated completion has put larger metadata back since.
-        for (int at = 0; at < renewed.size() && !full(); at++) {
-          Queue queue = renewed.get(at).queue();
-          include(queue.stored(round, renewed.get(at).slot()).in(queue.name));
-        }
-        renewed.stream().map(Leases.Held::queue).distinct().forEach(this::served);
-      } else if (wanted.key().isPresent()) {
-        queues
-            .select(wanted.crawl().orElse(""), wanted.key())
-            .filter(this::canGive)
-            .forEach(this::takeFrom);
-      } else {
-        more = takeInTurns();
-        if (wanted.crawl().isEmpty() && !(full() && urls.isEmpty())) {
-          queueScheduler.nextCrawl();
-        }
-      }
-      return new Answer.Leased(urls, servedQueues, more, urls.isEmpty() ? leftOutBytes : 0);
-    }
-
-    /**
-     * While an answer was late, its queues may have rested and given URLs to another. A renewal
-     * would then reach its crawler within that other answer's delay. After a recovery it is not
-     * known which came last.
-     */
-    private void takeBackWhatWouldBreakADelay() {
-      OptionalLong own = OptionalLong.of(asked.token());
-      for (Leases.Held held : leases.undelivered(round, lease)) {
-        Queue queue = held.queue();
-        if (queue.lastToken.equals(own) || !queueScheduler.isResting(queue)) {
-          queue.lastToken = own;
-        } else {
-          queue.contested = queue.lastToken.isPresent();
-          leases.takeBack(round, held, (ended, date) -> reschedule(round, ended, date));
-        }
-      }
-    }
-
-    /** Returns whether a queue that could give was left out for the number asked for. */
-    private boolean takeInTurns() {
-      for (SequencedSet<Queue> ready : queueScheduler.ready(wanted.crawl())) {
-        for (int turns = ready.size(); turns > 0 && !full(); turns--) {
-          Queue queue = ready.getFirst();
-          if (canGive(queue)) {
-            if (servedQueues >= asked.queues()) {
-              return true;
-            }
-            if (takeFrom(queue) == 0 && full()) {
-              return false;
-            }
-          }
-          queueScheduler.fileLast(queue);
-        }
-      }
-      return false;
-    }
-
-    private boolean canGive(Queue queue) {
-      queue.contested &= queue.leased > 0;
-      return queueScheduler.file(queue)
-          && !queue.contested
-          && queue.leased < wanted.perQueue()
-          && !queue.isAtLimit();
-    }
-
-    /** Returns how many URLs it leased. */
-    private int takeFrom(Queue queue) {
-      int taken = 0;
-      for (; queue.leased < wanted.perQueue() && !queue.isAtLimit(); taken++) {
-        Optional<Queue.Next> next = queue.next(round, asked.today(), order);
-        if (next.isEmpty() || !include(next.get().url())) {
-          break;
-        }
-        queue.take(round, next.get());
-        leases.grant(round, queue, next.get().slot(), lease);
-      }
-      if (taken > 0) {
-        queue.lastToken = OptionalLong.of(asked.token());
-        served(queue);
-      }
-      return taken;
-    }
-
-    /** Adds a URL to the answer, and says whether it fitted. */
-    private boolean include(Url url) {
-      int bytes = URL.encode(url).length;
-      if (bytes > roomBytes) {
-        leftOutBytes = bytes;
-        return false;
-      }
-      roomBytes -= bytes;
-      return urls.add(url);
-    }
-
-    private void served(Queue queue) {
-      servedQueues++;
-      queue.everLeased = true;
-      long delivered = round.nanos() + TimeUnit.MILLISECONDS.toNanos(asked.graceMillis());
-      queue.restingSinceNanos = Math.max(queue.restingSinceNanos, delivered);
-      changed(queue);
-    }
-
-    private boolean full() {
-      return leftOutBytes > 0;
-    }
+    round.settings().replace(ownKey, settings);
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ObjLongConsumer;
@@ -36,10 +37,23 @@ final class Leases {
   private final Map<Long, NavigableSet<Held>> byToken = new HashMap<>();
   private final NavigableSet<Held> byEnd = new TreeSet<>(BY_END);
 
+  private final Queues queues;
+
   Leases(RoundWrites round, Queues queues) {
+    this.queues = queues;
+    Map<Integer, Map<Integer, Saved>> byQueue = new TreeMap<>();
     round
         .leases()
-        .forEachSaved((key, saved) -> hold(round, queues.owning(key), key.intValue(), saved));
+        .forEachSaved(
+            (key, saved) ->
+                byQueue
+                    .computeIfAbsent(FrontierTables.upper(key), _ -> new TreeMap<>())
+                    .put(key.intValue(), saved));
+    for (Queue queue : queues.withNumbers(round, List.copyOf(byQueue.keySet()))) {
+      byQueue
+          .getOrDefault(queue.number, Map.of())
+          .forEach((slot, saved) -> hold(round, queue, slot, saved));
+    }
   }
 
   void grant(RoundWrites round, Queue queue, int slot, Saved lease) {
@@ -110,16 +124,19 @@ final class Leases {
 
   /** Ends the leases of the queues that have been deleted. */
   void endDeleted(RoundWrites round) {
-    for (Held held : byEnd.stream().filter(held -> held.queue.deleted).toList()) {
+    for (Held held : byEnd.stream().filter(held -> held.queue.isDeleted()).toList()) {
       end(round, held.queue, held.slot);
     }
   }
 
   /** Ends the leases whose term is over, and gives the date on which each URL is due. */
   void expire(RoundWrites round, ObjLongConsumer<Held> expired) {
-    while (!byEnd.isEmpty() && byEnd.first().endNanos <= round.nanos()) {
-      takeBack(round, byEnd.first(), expired);
-    }
+    List<Held> over = byEnd.stream().takeWhile(held -> held.endNanos <= round.nanos()).toList();
+    round.leases().prefetch(over.stream().map(Held::key));
+    BTree.prefetch(
+        round,
+        over.stream().map(held -> new BTree.Path(held.queue.scheduled.byDate, BTree.Entry.LEAST)));
+    over.forEach(held -> takeBack(round, held, expired));
   }
 
   /** Ends a lease that was not completed, and gives the date on which its URL is due. */
@@ -149,6 +166,7 @@ final class Leases {
     byEnd.add(held);
     byToken.computeIfAbsent(held.token, _ -> new TreeSet<>(BY_END)).add(held);
     held.queue.leased++;
+    held.queue.crawl.leased++;
   }
 
   private void forget(Held held) {
@@ -156,6 +174,9 @@ final class Leases {
     byEnd.remove(held);
     byToken.computeIfPresent(
         held.token, (_, granted) -> granted.remove(held) && granted.isEmpty() ? null : granted);
-    held.queue.leased--;
+    held.queue.crawl.leased--;
+    if (--held.queue.leased == 0) {
+      queues.unpin(held.queue);
+    }
   }
 }

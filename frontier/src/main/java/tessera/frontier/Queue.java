@@ -1,11 +1,14 @@
 package tessera.frontier;
 
 import java.util.BitSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.QueueName;
@@ -17,7 +20,7 @@ import tessera.frontier.protocol.Url;
  * <pre>
  * fresh     only discovered and never leased, and at or after the cursor in the members
  * leased    in Leases; when the term ends it waits, already due
- * waiting   in the calendar, until its date
+ * waiting   in the ScheduledUrls, until its date
  * finished  completed, with no date
  * </pre>
  *
@@ -27,41 +30,81 @@ import tessera.frontier.protocol.Url;
 final class Queue {
   static final long NO_DELAY_OF_ITS_OWN = -1;
 
-  /** What a queue saves. The fields are those of {@link Queue} and its {@link QueueSlots}. */
+  /**
+   * What a queue saves, beside its {@link QueueSlots}. Most discoveries change none of it.
+   *
+   * @param used how many of its URLs are no longer fresh
+   * @param dates the root of its {@link ScheduledUrls}
+   */
   record Saved(
-      QueueName name,
-      int members,
-      int[] tail,
+      int number,
+      long crawl,
+      String key,
       int cursor,
-      int fresh,
+      int used,
       int finished,
       long delaySeconds,
       long blockedUntil,
+      long limit,
       boolean everLeased,
-      boolean deleted) {
-    static Saved empty(QueueName name) {
-      return new Saved(name, 0, new int[0], 0, 0, 0, NO_DELAY_OF_ITS_OWN, 0, false, false);
+      long restingSince,
+      boolean freshGoesFirst,
+      boolean deleted,
+      long dates,
+      long earliest,
+      QueueScheduler.Place place,
+      long order,
+      Optional<RankedUrls.Saved> ranked) {
+    static Saved empty(int number, long crawl, String key) {
+      return new Saved(
+          number,
+          crawl,
+          key,
+          0,
+          0,
+          0,
+          NO_DELAY_OF_ITS_OWN,
+          0,
+          0,
+          /* everLeased= */ false,
+          0,
+          /* freshGoesFirst= */ true,
+          /* deleted= */ false,
+          BTree.EMPTY,
+          0,
+          QueueScheduler.Place.NONE,
+          0,
+          Optional.empty());
     }
   }
+
+  /** What its crawl has counted of it, and its order in {@link Crawl#listed}. */
+  record Counted(int open, int finished, long listedAs) {}
 
   /** A URL that could be leased. */
   record Next(int slot, Url url, boolean fresh) {}
 
+  /** Some positions among a queue's members. */
+  record Stretch(Queue queue, int from, int to) {}
+
   final int number;
+  final Crawl crawl;
   final QueueName name;
   final QueueSlots members;
   final ScheduledUrls scheduled;
   long delaySeconds;
   long blockedUntil;
 
-  /**
-   * The most URLs that may be finished or leased; 0 for any number. Saved in a table of its own.
-   */
+  /** The most URLs that may be finished or leased; 0 for any number. */
   long limit;
 
   /** Until then it owes its host no politeness delay, not even after a recovery. */
   boolean everLeased;
 
+  /** When its latest delay starts, by the clock of the {@link QueueScheduler}. */
+  long restingSince;
+
+  /** By itself, and not with its crawl. */
   boolean deleted;
 
   /** The position among the members before which no URL is fresh. */
@@ -69,10 +112,15 @@ final class Queue {
 
   private int fresh;
   private int finished;
+  private boolean freshGoesFirst;
+  @Nullable RankedUrls ranked;
 
-  // Not saved: a recovery counts leases again and starts politeness delays again.
+  // Where the scheduler has filed it.
+  QueueScheduler.Place place;
+  long order;
+
+  // The rest is not saved, and means nothing while it has no leases.
   int leased;
-  long restingSinceNanos;
 
   /** The token of the latest answer with URLs of this queue that may reach a crawler. */
   OptionalLong lastToken = OptionalLong.empty();
@@ -83,42 +131,81 @@ final class Queue {
    */
   boolean contested;
 
-  private boolean freshGoesFirst = true;
-  @Nullable RankHeap ranked;
-
-  // Kept here for the scheduler and for Queues, which would otherwise need a map entry for each
-  // queue.
-  QueueScheduler.Place place = QueueScheduler.Place.NONE;
-  long wake;
+  private Counted counted;
   boolean unsaved;
 
-  Queue(int number, Saved saved, long nanos) {
-    this.number = number;
-    name = saved.name;
-    members = new QueueSlots(number, saved.members, saved.tail);
-    scheduled = new ScheduledUrls(number);
+  Queue(Saved saved, QueueSlots members, Crawl crawl, Nodes nodes) {
+    this.members = members;
+    this.crawl = crawl;
+    number = saved.number;
+    name = new QueueName(crawl.name, saved.key);
+    scheduled = new ScheduledUrls(number, new BTree(nodes, saved.dates), saved.earliest);
     cursor = saved.cursor;
-    fresh = saved.fresh;
+    fresh = members.count() - saved.used;
     finished = saved.finished;
     delaySeconds = saved.delaySeconds;
     blockedUntil = saved.blockedUntil;
+    limit = saved.limit;
     everLeased = saved.everLeased;
+    restingSince = saved.restingSince;
+    freshGoesFirst = saved.freshGoesFirst;
     deleted = saved.deleted;
-    restingSinceNanos = nanos;
+    place = saved.place;
+    order = saved.order;
+    ranked = saved.ranked.map(each -> new RankedUrls(each, nodes)).orElse(null);
+    counted = toBeCounted();
   }
 
   Saved saved() {
     return new Saved(
-        name,
-        members.count(),
-        members.tail(),
+        number,
+        crawl.id,
+        name.key(),
         cursor,
-        fresh,
+        members.count() - fresh,
         finished,
         delaySeconds,
         blockedUntil,
+        limit,
         everLeased,
-        deleted);
+        restingSince,
+        freshGoesFirst,
+        deleted,
+        scheduled.byDate.root(),
+        scheduled.byDate.isEmpty() ? 0 : scheduled.earliest(),
+        place,
+        order,
+        Optional.ofNullable(ranked).map(RankedUrls::saved));
+  }
+
+  /** For an empty queue. A delay that it owes starts now, since the clock does too. */
+  void takeOver(FormerQueues.Saved former) {
+    members.set(new QueueSlots.Tail(former.members(), former.tail()));
+    cursor = former.cursor();
+    fresh = former.fresh();
+    finished = former.finished();
+    delaySeconds = former.delaySeconds();
+    blockedUntil = former.blockedUntil();
+    everLeased = former.everLeased();
+  }
+
+  boolean isDeleted() {
+    return deleted || crawl.deleted;
+  }
+
+  /** Brings its crawl's totals and list up to date. */
+  void recount(RoundWrites round) {
+    Counted now = toBeCounted();
+    crawl.recount(round, number, counted, now);
+    counted = now;
+  }
+
+  private Counted toBeCounted() {
+    if (deleted || members.count() == 0) {
+      return new Counted(0, 0, Crawl.UNLISTED);
+    }
+    long activeFrom = open() == 0 ? Crawl.INACTIVE : Math.clamp(blockedUntil, 0, Crawl.INACTIVE);
+    return new Counted(open(), finished, activeFrom);
   }
 
   long key(int slot) {
@@ -149,6 +236,28 @@ final class Queue {
     return round.urls().get(key(probe(round, url, _ -> {})));
   }
 
+  /** The key at which a search for a URL begins. */
+  long firstKey(Url url) {
+    return key((int) QueueName.hash(number, url.text()));
+  }
+
+  /** The keys of the URLs in some stretches, whose pages are read together. */
+  static List<Long> keysOf(RoundWrites round, List<Stretch> stretches) {
+    round
+        .pages()
+        .prefetch(stretches.stream().flatMap(it -> it.queue.members.pagesOf(it.from, it.to)));
+    return stretches.stream().flatMap(it -> it.queue.keysAt(round, it.from, it.to)).toList();
+  }
+
+  private Stream<Long> keysAt(RoundWrites round, int from, int to) {
+    return IntStream.range(from, to).mapToObj(position -> key(members.slot(round, position)));
+  }
+
+  /** Where its next fresh URLs are, up to so many, unless some were completed out of turn. */
+  Stretch nextFresh(int most) {
+    return new Stretch(this, cursor, cursor + Math.min(fresh, most));
+  }
+
   StoredUrl stored(RoundWrites round, int slot) {
     return round.urls().get(key(slot)).orElseThrow();
   }
@@ -171,7 +280,7 @@ final class Queue {
    */
   private int probe(RoundWrites round, Url url, IntConsumer ifAbsent) {
     StoredUrl wanted = StoredUrl.discovered(url);
-    for (int slot = (int) QueueName.hash(number, url.text()); ; slot++) {
+    for (int slot = (int) firstKey(url); ; slot++) {
       Optional<StoredUrl> there = round.urls().get(key(slot));
       if (there.isEmpty()) {
         ifAbsent.accept(slot);
@@ -223,7 +332,29 @@ final class Queue {
       }
     }
     cursor -= positions.get(0, cursor).cardinality();
-    ranked = null;
+    forgetRanks(round);
+  }
+
+  void forgetRanks(RoundWrites round) {
+    if (ranked != null) {
+      ranked.byRank.clear(round);
+      ranked = null;
+    }
+  }
+
+  /** Removes about so many URLs of a deleted queue, and returns how many. */
+  int sweep(RoundWrites round, int most) {
+    scheduled.byDate.clear(round);
+    forgetRanks(round);
+    int before = members.count();
+    round.pages().prefetch(members.pagesOf(Math.max(0, before - most), before));
+    while (members.count() > 0 && before - members.count() < most) {
+      for (int slot : members.removeNewest(round)) {
+        round.urls().remove(key(slot));
+        round.dates().remove(key(slot));
+      }
+    }
+    return before - members.count();
   }
 
   /** The URL to lease next. Fresh and due ones take turns, so that neither kind starves. */
@@ -265,7 +396,7 @@ final class Queue {
       }
       fresh--;
     } else {
-      scheduled.removeFirst(round);
+      scheduled.removeFirst(round, next.slot);
     }
   }
 }

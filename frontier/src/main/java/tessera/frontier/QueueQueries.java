@@ -1,13 +1,14 @@
 package tessera.frontier;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import tessera.frontier.BTree.Entry;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Command;
+import tessera.frontier.protocol.QueueName;
 
 /** The commands that only read a partition's queues. */
 final class QueueQueries {
@@ -20,39 +21,46 @@ final class QueueQueries {
   /** URLs and their metadata may be long, so both also stop when they have read this much. */
   private static final long READ_BYTES_EACH_ROUND = 8 << 20;
 
+  /** A queue that is passed over is read too. */
+  private static final int QUEUES_EACH_ROUND = 8192;
+
+  /** So many queues, or URLs, are read at once. */
+  private static final int READ_TOGETHER = 256;
+
   private QueueQueries() {}
 
-  static Answer.Totals total(Queues queues, Command.Total asked) {
-    return queues
-        .select(asked.crawl(), asked.key())
-        .map(Queue::totals)
-        .reduce(Answer.Totals.NONE, Answer.Totals::plus);
+  static Answer.Totals total(RoundWrites round, Queues queues, Command.Total asked) {
+    return (asked.key().isPresent()
+            ? queues.find(round, new QueueName(asked.crawl(), asked.key().get())).map(Queue::totals)
+            : queues.crawl(asked.crawl()).map(Crawl::totals))
+        .orElse(Answer.Totals.NONE);
   }
 
-  static Answer.Keys list(Queues queues, Command.ListQueues asked) {
-    List<String> keys =
-        queues
-            .select(asked.crawl(), Optional.empty())
-            .filter(queue -> queue.members.count() > 0)
-            .filter(
-                queue ->
-                    asked.inactiveToo()
-                        || (queue.open() > 0 && queue.blockedUntil <= asked.today()))
+  static Answer.Keys list(RoundWrites round, Queues queues, Command.ListQueues asked) {
+    BTree listed = queues.crawl(asked.crawl()).map(crawl -> crawl.listed).orElse(null);
+    if (listed == null) {
+      return new Answer.Keys(List.of(), 0);
+    }
+    long total =
+        asked.inactiveToo()
+            ? listed.size(round)
+            : listed.countUpTo(round, new Entry(Math.min(asked.today(), Crawl.INACTIVE - 1), -1));
+    long from = Math.clamp(asked.skip(), 0, total);
+    int count = Math.clamp(total - from, 0, Math.max(0, asked.take()));
+    List<Entry> page = count == 0 ? List.of() : listed.range(round, listed.select(round, from), count);
+    return new Answer.Keys(
+        queues.withNumbers(round, page.stream().map(Entry::id).toList()).stream()
             .map(queue -> queue.name.key())
-            .toList();
-    int from = Math.clamp(asked.skip(), 0, keys.size());
-    int to = Math.clamp((long) from + asked.take(), from, keys.size());
-    return new Answer.Keys(keys.subList(from, to), keys.size());
+            .toList(),
+        total);
   }
 
   /** The crawls that have URLs, in alphabetical order, as far as they fit in so many bytes. */
   static Answer.Keys crawls(Queues queues, Command.ListCrawls asked, long roomBytes) {
     List<String> crawls =
-        queues
-            .all()
-            .filter(queue -> queue.members.count() > 0)
-            .map(queue -> queue.name.crawl())
-            .distinct()
+        queues.crawls().stream()
+            .filter(crawl -> crawl.totals().queues() > 0)
+            .map(crawl -> crawl.name)
             .filter(crawl -> asked.after().map(after -> crawl.compareTo(after) > 0).orElse(true))
             .sorted()
             .toList();
@@ -65,7 +73,7 @@ final class QueueQueries {
 
   static Answer.Page find(RoundWrites round, Queues queues, Command.Find asked) {
     List<Answer.Listed> found =
-        queues.find(asked.url().queue()).stream()
+        queues.find(round, asked.url().queue()).stream()
             .flatMap(
                 queue ->
                     queue.find(round, asked.url()).map(url -> url.listedIn(queue.name)).stream())
@@ -74,16 +82,16 @@ final class QueueQueries {
   }
 
   static Answer.Matches search(RoundWrites round, Queues queues, Command.Search asked) {
-    Cursor cursor = new Cursor(queues, asked);
+    Cursor cursor = new Cursor(round, queues, asked);
     long matches = 0;
     for (int read = 0; read < SEARCHED_EACH_ROUND && cursor.mayRead(); read++) {
-      matches += cursor.next(round).isPresent() ? 1 : 0;
+      matches += cursor.next().isPresent() ? 1 : 0;
     }
-    return new Answer.Matches(matches, !cursor.hasNext(), cursor.position());
+    return new Answer.Matches(matches, cursor.isAtEnd(), cursor.position());
   }
 
   static Answer.Page listUrls(RoundWrites round, Queues queues, Command.ListUrls asked) {
-    Cursor cursor = new Cursor(queues, asked.search());
+    Cursor cursor = new Cursor(round, queues, asked.search());
     long skipped = asked.search().text().isEmpty() ? cursor.skip(asked.skip()) : 0;
     List<Answer.Listed> urls = new ArrayList<>();
     long bytes = 0;
@@ -93,7 +101,7 @@ final class QueueQueries {
             && bytes < Command.ListUrls.PAGE_BYTES
             && cursor.mayRead();
         read++) {
-      Optional<Answer.Listed> match = cursor.next(round);
+      Optional<Answer.Listed> match = cursor.next();
       if (match.isPresent() && skipped < asked.skip()) {
         skipped++;
       } else if (match.isPresent()) {
@@ -101,7 +109,7 @@ final class QueueQueries {
         bytes += match.get().roughBytes();
       }
     }
-    return new Answer.Page(urls, skipped, !cursor.hasNext(), cursor.position());
+    return new Answer.Page(urls, skipped, cursor.isAtEnd(), cursor.position());
   }
 
   /**
@@ -109,30 +117,61 @@ final class QueueQueries {
    * keeps its place until its queue is deleted, so a position stays valid between rounds.
    */
   private static final class Cursor {
+    private final RoundWrites round;
+    private final Queues queues;
     private final UrlFilter filter;
-    private final Iterator<Queue> left;
-    private @Nullable Queue queue;
-    private int index;
+
+    /** What is left of the queues that have been read. None is empty. */
+    private final Deque<Queue.Stretch> ahead = new ArrayDeque<>();
+
+    /** The crawl's queues, until all have been read. */
+    private Optional<BTree> unread = Optional.empty();
+
+    /** Where those that have not been read begin. */
+    private long from;
+
+    private int readQueues;
+    private int prefetchedUrls;
     private long readBytes;
 
-    Cursor(Queues queues, Command.Search search) {
+    Cursor(RoundWrites round, Queues queues, Command.Search search) {
+      this.round = round;
+      this.queues = queues;
       filter = new UrlFilter(search.text(), search.ignoreCase());
-      int first = FrontierTables.upper(search.from());
-      left =
-          queues
-              .select(search.crawl(), search.key())
-              .filter(each -> each.number >= first)
-              .iterator();
-      queue = left.hasNext() ? left.next() : null;
-      index = queue != null && queue.number == first ? Math.max(0, (int) search.from()) : 0;
+      from = Math.max(0, search.from());
+      if (search.key().isPresent()) {
+        queues.find(round, new QueueName(search.crawl(), search.key().get())).ifPresent(this::add);
+      } else {
+        unread = queues.crawl(search.crawl()).map(crawl -> crawl.members);
+      }
     }
 
-    boolean hasNext() {
-      while (queue != null && index >= queue.members.count()) {
-        queue = left.hasNext() ? left.next() : null;
-        index = 0;
+    private void add(Queue queue) {
+      int first = FrontierTables.upper(from);
+      int index = queue.number == first ? Math.max(0, (int) from) : 0;
+      if (queue.number >= first && index < queue.members.count()) {
+        ahead.add(new Queue.Stretch(queue, index, queue.members.count()));
       }
-      return queue != null;
+    }
+
+    /** Whether there is another URL that this round may reach. */
+    private boolean hasNext() {
+      while (ahead.isEmpty() && unread.isPresent() && readQueues < QUEUES_EACH_ROUND) {
+        List<Entry> next =
+            unread.get().range(round, new Entry(0, FrontierTables.upper(from)), READ_TOGETHER);
+        queues.withNumbers(round, next.stream().map(Entry::id).toList()).forEach(this::add);
+        readQueues += next.size();
+        if (next.size() < READ_TOGETHER) {
+          unread = Optional.empty();
+        } else {
+          from = FrontierTables.key(next.getLast().id() + 1, 0);
+        }
+      }
+      return !ahead.isEmpty();
+    }
+
+    boolean isAtEnd() {
+      return !hasNext() && unread.isEmpty();
     }
 
     boolean mayRead() {
@@ -140,27 +179,56 @@ final class QueueQueries {
     }
 
     /** Reads one URL, and returns it if it matches. */
-    Optional<Answer.Listed> next(RoundWrites round) {
-      Queue at = Objects.requireNonNull(queue);
-      Answer.Listed listed = at.stored(round, at.members.slot(round, index++)).listedIn(at.name);
+    Optional<Answer.Listed> next() {
+      if (prefetchedUrls == 0) {
+        prefetch();
+      }
+      prefetchedUrls--;
+      Queue queue = ahead.element().queue();
+      int slot = queue.members.slot(round, ahead.element().from());
+      pass(1);
+      Answer.Listed listed = queue.stored(round, slot).listedIn(queue.name);
       readBytes += listed.roughBytes();
       return Optional.of(listed).filter(each -> filter.matches(each.url().text()));
+    }
+
+    private void prefetch() {
+      List<Queue.Stretch> next = new ArrayList<>();
+      for (Queue.Stretch each : ahead) {
+        int count = Math.min(each.to() - each.from(), READ_TOGETHER - prefetchedUrls);
+        if (count == 0) {
+          break;
+        }
+        next.add(new Queue.Stretch(each.queue(), each.from(), each.from() + count));
+        prefetchedUrls += count;
+      }
+      round.urls().prefetch(Queue.keysOf(round, next).stream());
     }
 
     /** Passes over up to so many URLs without reading them, and returns how many. */
     long skip(long count) {
       long skipped = 0;
       while (skipped < count && hasNext()) {
-        int here =
-            (int) Math.min(count - skipped, Objects.requireNonNull(queue).members.count() - index);
-        index += here;
-        skipped += here;
+        skipped += pass(count - skipped);
       }
       return skipped;
     }
 
+    /** Moves on within one queue, and returns how far. */
+    private int pass(long most) {
+      Queue.Stretch first = ahead.remove();
+      int count = (int) Math.min(most, first.to() - first.from());
+      if (first.from() + count < first.to()) {
+        ahead.addFirst(new Queue.Stretch(first.queue(), first.from() + count, first.to()));
+      }
+      return count;
+    }
+
     long position() {
-      return queue == null ? 0 : queue.key(index);
+      if (!ahead.isEmpty()) {
+        return ahead.element().queue().key(ahead.element().from());
+      }
+      return unread.isEmpty() ? 0 : from;
     }
   }
 }

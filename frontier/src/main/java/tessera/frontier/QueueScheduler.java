@@ -1,133 +1,223 @@
 package tessera.frontier;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
-import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import tessera.frontier.BTree.Entry;
 
-/** Whose turn it is: the queues that can give URLs now, and when each of the others next can. */
+/**
+ * Whose turn it is. A queue that has URLs to give is filed in one of three trees of its crawl, by
+ * when it can next give them, and the one that has been able to for longest goes first. So neither
+ * the passing of time nor a new default delay moves any queue.
+ *
+ * <p>Politeness delays follow the partition's own clock, in milliseconds. It is monotonic, is saved
+ * with each change, and after a recovery goes on from there. So it never runs ahead of real time.
+ */
 final class QueueScheduler {
-  /** Where a queue is filed. */
+  /** Where a queue is filed, and by which time. */
   enum Place {
     /** It has nothing to give. */
     NONE,
-    READY,
-    /** Until its politeness delay ends, in monotonic time. */
-    RESTING,
-    /** Until a date. */
+    /** By the end of its delay; or by when it was filed, if it owes none. */
+    OWN_DELAY,
+    /** By the start of its delay. */
+    DEFAULT_DELAY,
+    /** By a date. */
     WAITING
   }
 
-  private static final Comparator<Queue> BY_WAKE =
-      Comparator.<Queue>comparingLong(queue -> queue.wake).thenComparingInt(queue -> queue.number);
+  /** The lowest bits of an entry's order count filings, so that equal times keep their order. */
+  private static final int SERIAL_BITS = 20;
 
-  private final SequencedMap<String, SequencedSet<Queue>> readyByCrawl = new LinkedHashMap<>();
-  private final NavigableSet<Queue> resting = new TreeSet<>(BY_WAKE);
-  private final NavigableSet<Queue> waiting = new TreeSet<>(BY_WAKE);
+  private static final long SERIAL_MASK = (1 << SERIAL_BITS) - 1;
+
+  /** Over a century. A longer delay never ends. */
+  private static final long MAX_MILLIS = 1L << 42;
+
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  /** The clock, and how many queues have been filed. */
+  record Saved(long millis, long filings) {
+    static final Saved INITIAL = new Saved(0, 0);
+  }
+
+  private final long recoveredMillis;
+  private final long recoveredNanos;
   private long defaultDelaySeconds;
-  private long nanos;
+  private long filings;
+
+  /** Since the recovery. */
+  private long elapsedNanos;
+
   private long today;
 
-  QueueScheduler(long defaultDelaySeconds, long nanos) {
+  QueueScheduler(Saved saved, long defaultDelaySeconds, long nanos) {
     this.defaultDelaySeconds = defaultDelaySeconds;
-    this.nanos = nanos;
+    recoveredMillis = saved.millis;
+    recoveredNanos = nanos;
+    filings = saved.filings;
+  }
+
+  Saved saved() {
+    return new Saved(millis(), filings);
   }
 
   void setDefaultDelay(long seconds) {
     defaultDelaySeconds = seconds;
-    List.copyOf(resting).forEach(this::file);
   }
 
-  /** Moves to the present. The date may go backwards, so file a ready queue again before use. */
-  void advance(long newNanos, long newToday) {
-    nanos = newNanos;
+  void beginRound(long nanos) {
+    elapsedNanos = nanos - recoveredNanos;
+  }
+
+  /** The date may go backwards, so file a queue again before use. */
+  void setDate(long newToday) {
     today = newToday;
-    while (!resting.isEmpty() && resting.first().wake <= nanos) {
-      file(resting.first());
-    }
-    while (!waiting.isEmpty() && waiting.first().wake <= today) {
-      file(waiting.first());
-    }
   }
 
-  /** Puts a queue where it now belongs, and says whether that is among the ready. */
-  boolean file(Queue queue) {
-    long date = queue.firstDate();
-    if (date == Long.MAX_VALUE) {
-      move(queue, Place.NONE, 0);
-    } else if (date > today) {
-      move(queue, Place.WAITING, date);
-    } else if (isResting(queue)) {
-      move(queue, Place.RESTING, restedNanos(queue));
-    } else {
-      move(queue, Place.READY, 0);
-    }
-    return queue.place == Place.READY;
+  private long millis() {
+    return recoveredMillis + elapsedNanos / NANOS_PER_MILLI;
+  }
+
+  /** Has a queue's delay start no sooner than so long from now. */
+  void rest(Queue queue, long afterMillis) {
+    long start =
+        recoveredMillis
+            + Math.ceilDiv(elapsedNanos, NANOS_PER_MILLI)
+            + Math.clamp(afterMillis, 0, MAX_MILLIS);
+    queue.everLeased = true;
+    queue.restingSince = Math.max(queue.restingSince, start);
   }
 
   /** Whether a queue is within its politeness delay. */
   boolean isResting(Queue queue) {
-    return queue.everLeased && delaySeconds(queue) > 0 && restedNanos(queue) > nanos;
+    long seconds = queue.delaySeconds >= 0 ? queue.delaySeconds : defaultDelaySeconds;
+    return queue.everLeased && endOfDelay(queue.restingSince, seconds) > millis();
   }
 
-  private long restedNanos(Queue queue) {
-    return queue.restingSinceNanos + TimeUnit.SECONDS.toNanos(delaySeconds(queue));
-  }
-
-  private long delaySeconds(Queue queue) {
-    return queue.delaySeconds >= 0 ? queue.delaySeconds : defaultDelaySeconds;
-  }
-
-  /** Files a queue behind all the others. */
-  void fileLast(Queue queue) {
-    move(queue, Place.NONE, 0);
-    file(queue);
-  }
-
-  /** The ready queues of one crawl, or of each. These sets are live. */
-  List<SequencedSet<Queue>> ready(Optional<String> crawl) {
-    readyByCrawl.values().removeIf(SequencedSet::isEmpty);
-    return crawl.isPresent()
-        ? crawl.map(readyByCrawl::get).stream().toList()
-        : new ArrayList<>(readyByCrawl.values());
-  }
-
-  /** Crawls take turns to be first. */
-  void nextCrawl() {
-    Map.Entry<String, SequencedSet<Queue>> first = readyByCrawl.pollFirstEntry();
-    if (first != null) {
-      readyByCrawl.putLast(first.getKey(), first.getValue());
+  /** A delay that a recovery has interrupted starts again. */
+  private long endOfDelay(long since, long seconds) {
+    long delay = Math.min(TimeUnit.SECONDS.toMillis(seconds), MAX_MILLIS);
+    if (delay <= 0) {
+      return Math.min(since, millis());
     }
+    return delay + (since + delay > recoveredMillis ? Math.max(since, recoveredMillis) : since);
   }
 
-  private void move(Queue queue, Place place, long wake) {
-    if (queue.place == place && queue.wake == wake) {
-      return;
+  /** Whether a queue can give URLs now. */
+  boolean isReady(Queue queue) {
+    return queue.firstDate() <= today && queue.firstDate() < Long.MAX_VALUE && !isResting(queue);
+  }
+
+  /**
+   * Puts a queue where it now belongs, and says whether that moved it.
+   *
+   * @param last whether it goes behind all others of the same time
+   */
+  boolean file(RoundWrites round, Queue queue, boolean last) {
+    long date = queue.firstDate();
+    if (date == Long.MAX_VALUE) {
+      return move(round, queue, Place.NONE, 0, false);
+    } else if (date > today) {
+      return move(round, queue, Place.WAITING, date, last);
+    } else if (queue.everLeased && queue.delaySeconds < 0) {
+      return move(round, queue, Place.DEFAULT_DELAY, queue.restingSince, last);
+    } else if (isResting(queue)) {
+      long end = endOfDelay(queue.restingSince, queue.delaySeconds);
+      return move(round, queue, Place.OWN_DELAY, end, last);
+    }
+    boolean hasTurn = !last && queue.place == Place.OWN_DELAY && timeOf(queue.order) <= millis();
+    return !hasTurn && move(round, queue, Place.OWN_DELAY, millis(), last);
+  }
+
+  private boolean move(RoundWrites round, Queue queue, Place place, long time, boolean last) {
+    long held = Math.clamp(time, 0, MAX_MILLIS);
+    if (!last && queue.place == place && timeOf(queue.order) == held) {
+      return false;
     }
     if (queue.place != Place.NONE) {
-      filed(queue).remove(queue);
+      queue.crawl.leave(round, queue.place, new Entry(queue.order, queue.number));
     }
     queue.place = place;
-    queue.wake = wake;
+    queue.order = place == Place.NONE ? 0 : held << SERIAL_BITS | (filings++ & SERIAL_MASK);
     if (place != Place.NONE) {
-      filed(queue).add(queue);
+      queue.crawl.enter(round, place, new Entry(queue.order, queue.number));
     }
+    return true;
   }
 
-  private SequencedSet<Queue> filed(Queue queue) {
-    return switch (queue.place) {
-      case READY -> readyByCrawl.computeIfAbsent(queue.name.crawl(), _ -> new LinkedHashSet<>());
-      case RESTING -> resting;
-      case WAITING -> waiting;
+  private static long timeOf(long order) {
+    return order >>> SERIAL_BITS;
+  }
+
+  /** For how long a queue that is filed so has been able to give; negative if it cannot yet. */
+  private long waitedMillis(Place place, Entry entry) {
+    long time = timeOf(entry.order());
+    return switch (place) {
+      case OWN_DELAY -> millis() - time;
+      case DEFAULT_DELAY -> millis() - endOfDelay(time, defaultDelaySeconds);
+      case WAITING -> TimeUnit.SECONDS.toMillis(Math.clamp(today, -1, MAX_MILLIS) - time);
       case NONE -> throw new IllegalStateException("the queue is not filed");
     };
+  }
+
+  /** Whether it may be the turn of some queue of a crawl. */
+  boolean hasTurns(RoundWrites round, Crawl crawl) {
+    return Crawl.PLACES.stream()
+        .anyMatch(
+            place ->
+                crawl.first(round, place).filter(it -> waitedMillis(place, it) >= 0).isPresent());
+  }
+
+  /** Goes through the queues of a crawl whose time has come, while they are being filed anew. */
+  final class Turns {
+    private final Crawl crawl;
+
+    /** By place: the least entry that has not been passed. */
+    private final List<Entry> unseen = new ArrayList<>();
+
+    Turns(Crawl crawl) {
+      this.crawl = crawl;
+      Crawl.PLACES.forEach(_ -> unseen.add(Entry.LEAST));
+    }
+
+    /** The numbers of the next few; none at the end. */
+    List<Integer> next(RoundWrites round, int most) {
+      List<Deque<Entry>> heads = new ArrayList<>();
+      for (int at = 0; at < unseen.size(); at++) {
+        heads.add(new ArrayDeque<>(crawl.at(Crawl.PLACES.get(at)).range(round, unseen.get(at), most)));
+      }
+      List<Integer> numbers = new ArrayList<>();
+      while (numbers.size() < most) {
+        Optional<Integer> longest = longestWaiting(heads);
+        if (longest.isEmpty()) {
+          break;
+        }
+        Entry entry = heads.get(longest.get()).remove();
+        unseen.set(longest.get(), entry.next());
+        numbers.add(entry.id());
+      }
+      return numbers;
+    }
+
+    private Optional<Integer> longestWaiting(List<Deque<Entry>> heads) {
+      Optional<Integer> best = Optional.empty();
+      long bestWaited = -1;
+      long bestAge = -1;
+      for (int at = 0; at < heads.size(); at++) {
+        Entry head = heads.get(at).peek();
+        long waited = head == null ? -1 : waitedMillis(Crawl.PLACES.get(at), head);
+        long age = head == null ? 0 : (filings - head.order()) & SERIAL_MASK;
+        if (waited >= 0 && (waited > bestWaited || (waited == bestWaited && age > bestAge))) {
+          best = Optional.of(at);
+          bestWaited = waited;
+          bestAge = age;
+        }
+      }
+      return best;
+    }
   }
 }

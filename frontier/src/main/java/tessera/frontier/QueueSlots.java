@@ -3,30 +3,68 @@ package tessera.frontier;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The slots of one queue's URLs in the order of their discovery. Full pages are in the {@code
- * pages} table; the last few slots are saved with the queue.
+ * The slots of one queue's URLs in the order of their discovery. Full pages are in the table {@code
+ * pages}. The rest is written again for each discovery, so it has a small row of its own.
  */
 final class QueueSlots {
   private static final int PAGE = 16;
 
+  /** How many slots there are in all, and those after the last full page. */
+  record Tail(int count, int[] slots) {}
+
   private final int queue;
   private int count;
-  private int[] tail;
+  private int[] tail = {};
 
-  QueueSlots(int queue, int count, int[] tail) {
+  /** Whether the table has a tail for this queue. */
+  private boolean stored;
+
+  private boolean unsaved;
+
+  QueueSlots(int queue) {
     this.queue = queue;
-    this.count = count;
-    this.tail = tail;
+  }
+
+  static QueueSlots read(RoundWrites round, int queue) {
+    QueueSlots slots = new QueueSlots(queue);
+    round.tails().get(FrontierTables.key(queue, 0)).ifPresent(slots::set);
+    slots.stored = slots.count > 0;
+    slots.unsaved = false;
+    return slots;
+  }
+
+  void set(Tail saved) {
+    count = saved.count;
+    tail = saved.slots;
+    unsaved = true;
+  }
+
+  void save(RoundWrites round) {
+    long key = FrontierTables.key(queue, 0);
+    if (!unsaved) {
+      return;
+    } else if (count == 0) {
+      round.tails().remove(key);
+    } else if (stored) {
+      round.tails().replace(key, new Tail(count, tail));
+    } else {
+      round.tails().add(key, new Tail(count, tail));
+    }
+    stored = count > 0;
+    unsaved = false;
   }
 
   int count() {
     return count;
   }
 
-  int[] tail() {
-    return tail;
+  /** The keys of the full pages that have these positions. */
+  Stream<Long> pagesOf(int from, int to) {
+    return IntStream.range(from / PAGE, Math.min(Math.ceilDiv(to, PAGE), count / PAGE))
+        .mapToObj(page -> FrontierTables.key(queue, page));
   }
 
   int slot(RoundWrites round, int position) {
@@ -37,6 +75,7 @@ final class QueueSlots {
     tail = Arrays.copyOf(tail, tail.length + 1);
     tail[tail.length - 1] = slot;
     count = Math.incrementExact(count);
+    unsaved = true;
     if (tail.length == PAGE) {
       round.pages().add(FrontierTables.key(queue, count / PAGE - 1), tail);
       tail = new int[0];
@@ -52,6 +91,7 @@ final class QueueSlots {
     }
     tail = new int[0];
     count -= removed.length;
+    unsaved = true;
     return removed;
   }
 
@@ -68,6 +108,6 @@ final class QueueSlots {
   }
 
   private int[] page(RoundWrites round, int page) {
-    return round.pages().get(FrontierTables.key(queue, page)).orElseThrow();
+    return round.pages().getAndKeep(FrontierTables.key(queue, page)).orElseThrow();
   }
 }

@@ -2,9 +2,11 @@ package tessera.frontier;
 
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Options;
@@ -16,8 +18,8 @@ import tessera.formats.urls.NormalUrls;
 
 /**
  * With {@code --order-by TABLE}, chooses among a queue's fresh URLs by their values in the latest
- * version of a published table. Nothing here is saved: a queue's URLs are looked up when it is
- * first leased from, and again after a recovery or a new version.
+ * version of a published table. A queue's URLs are looked up when it is first leased from, and
+ * again after a new version or a recovery, which may be in a cluster with another such table.
  */
 final class RankOrder {
   /**
@@ -31,22 +33,26 @@ final class RankOrder {
   /** Crawling goes on without a table that cannot be read, and tries it again after this long. */
   private static final Duration PAUSE = Duration.ofMinutes(1);
 
-  private record Candidate(RankHeap heap, int position, String url) {}
+  private record Candidate(RankedUrls ranked, int position, String url) {}
 
   private final Optional<PublishedInput> input;
+  private final Nodes nodes;
+  private final long recoveries;
   private PublishedInput.@Nullable View table;
   private long failedVersion;
   private long failedNanos;
-  private long rounds;
+  private final Set<Queue> examinedThisRound = new HashSet<>();
   private int budget;
 
-  RankOrder(Optional<PublishedInput> input) {
+  RankOrder(Optional<PublishedInput> input, Nodes nodes, long recoveries) {
+    this.nodes = nodes;
+    this.recoveries = recoveries;
     this.input = input;
   }
 
   static Optional<PublishedInput> declare(Tables tables, Options options) {
     // Hands out the best-ranked pages first; the gain to a crawl was not measured. Off because it
-    // needs a published table, and 8 bytes for each new URL of a queue in use. Turn it on if the
+    // needs a published table, and reads each new URL of a queue in use once more. Turn it on if the
     // crawl cannot fetch all that it finds. See journal/decisions/published-tables.md.
     options.describe("--order-by", "A published table of ranks, by which URLs are ordered.");
     return options
@@ -55,7 +61,6 @@ final class RankOrder {
   }
 
   void beginRound(Partition partition) {
-    rounds++;
     budget = URLS_EACH_ROUND;
     table =
         input
@@ -73,17 +78,20 @@ final class RankOrder {
     if (table == null) {
       return OptionalInt.empty();
     }
-    RankHeap heap = queue.ranked;
-    if (heap == null || heap.version != table.version()) {
-      heap = new RankHeap(table.version(), queue.cursor());
-      queue.ranked = heap;
+    RankedUrls ranked = queue.ranked;
+    if (ranked == null || !ranked.isFrom(table.version(), recoveries)) {
+      queue.forgetRanks(round);
+      ranked =
+          new RankedUrls(
+              new RankedUrls.Saved(table.version(), recoveries, queue.cursor(), BTree.EMPTY),
+              nodes);
+      queue.ranked = ranked;
     }
-    if (heap.examinedInRound != rounds || budget > 0) {
-      heap.examinedInRound = rounds;
-      lookUp(round, unexamined(round, queue, heap, Math.max(budget, LEAST_URLS_EACH_QUEUE)));
+    if (examinedThisRound.add(queue) || budget > 0) {
+      lookUp(round, unexamined(round, queue, ranked, Math.max(budget, LEAST_URLS_EACH_QUEUE)));
     }
-    for (; heap.size() > 0; heap.pop()) {
-      int slot = queue.members.slot(round, heap.bestPosition());
+    for (; !ranked.byRank.isEmpty(); ranked.removeBest(round)) {
+      int slot = queue.members.slot(round, ranked.bestPosition(round));
       if (queue.isFresh(round, slot, queue.stored(round, slot))) {
         return OptionalInt.of(slot);
       }
@@ -97,23 +105,33 @@ final class RankOrder {
   void endRound(RoundWrites round, List<Queue> changed) {
     List<Candidate> candidates = new ArrayList<>();
     for (Queue queue : changed) {
-      RankHeap heap = queue.ranked;
-      if (table != null && heap != null && heap.version == table.version() && !queue.deleted) {
-        candidates.addAll(unexamined(round, queue, heap, budget));
+      RankedUrls ranked = queue.ranked;
+      if (table != null
+          && ranked != null
+          && ranked.isFrom(table.version(), recoveries)
+          && !queue.isDeleted()) {
+        candidates.addAll(unexamined(round, queue, ranked, budget));
       }
     }
     lookUp(round, candidates);
+    examinedThisRound.clear();
   }
 
-  private List<Candidate> unexamined(RoundWrites round, Queue queue, RankHeap heap, int most) {
+  private List<Candidate> unexamined(RoundWrites round, Queue queue, RankedUrls ranked, int most) {
+    int position = ranked.examined;
+    int count = Math.clamp(most, 0, queue.members.count() - position);
+    ranked.examined += count;
+    budget -= count;
+    List<Long> keys =
+        Queue.keysOf(round, List.of(new Queue.Stretch(queue, position, ranked.examined)));
+    round.urls().prefetch(keys.stream());
     List<Candidate> candidates = new ArrayList<>();
-    for (int left = most; left > 0 && heap.examined < queue.members.count(); left--, budget--) {
-      int position = heap.examined++;
-      int slot = queue.members.slot(round, position);
-      StoredUrl url = queue.stored(round, slot);
-      if (queue.isFresh(round, slot, url)) {
-        candidates.add(new Candidate(heap, position, url.in(queue.name).text()));
+    for (long key : keys) {
+      StoredUrl url = queue.stored(round, (int) key);
+      if (queue.isFresh(round, (int) key, url)) {
+        candidates.add(new Candidate(ranked, position, url.in(queue.name).text()));
       }
+      position++;
     }
     return candidates;
   }
@@ -141,10 +159,10 @@ final class RankOrder {
                 .filter(row -> row.size() > 1)
                 .map(row -> row.getDouble(1))
                 .orElse(Double.NEGATIVE_INFINITY);
-        candidates.get(i).heap.add(rank, candidates.get(i).position);
+        candidates.get(i).ranked.add(round, rank, candidates.get(i).position);
       }
     } catch (PublishedInput.Unavailable _) {
-      candidates.forEach(each -> each.heap.examined = Math.min(each.heap.examined, each.position));
+      candidates.forEach(each -> each.ranked.examined = Math.min(each.ranked.examined, each.position));
       failedVersion = table.version();
       failedNanos = round.nanos();
       table = null;

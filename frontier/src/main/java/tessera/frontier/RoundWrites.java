@@ -6,16 +6,20 @@ import tessera.frontier.protocol.QueueName;
 
 /**
  * One partition's write overlays on the {@link FrontierTables} for one round, and the monotonic
- * time. These are the lower halves of the keys:
+ * time. The first six have a queue's number in the upper half of a key, and this in the lower:
  *
  * @param urls by slot: a hash of the URL, or the next number that its queue had free
  * @param pages by page number: a queue's slots in the order of their discovery
+ * @param tails by 0: the slots that do not fill a page yet
  * @param dates by slot: when each URL that waits for a date is due
  * @param leases by slot
- * @param queues by 0
- * @param settings by 0
+ * @param queueKeys by 0: the key under which {@code queues} has the queue
+ * @param queues by a hash of the name: nearly always one queue
+ * @param crawls by id
+ * @param nodes by id
+ * @param roots one for the partition
+ * @param settings one for the partition
  * @param receipts by a count that wraps round
- * @param limits by 0: the limit of each queue that has one
  * @param isFormerKey whether the {@link Conversion} has recorded a spelling of one of this
  *     partition's hosts
  */
@@ -23,16 +27,22 @@ record RoundWrites(
     long nanos,
     WriteOverlay<StoredUrl> urls,
     WriteOverlay<int[]> pages,
+    WriteOverlay<QueueSlots.Tail> tails,
     WriteOverlay<Long> dates,
     WriteOverlay<Leases.Saved> leases,
-    WriteOverlay<Queue.Saved> queues,
+    WriteOverlay<Long> queueKeys,
+    WriteOverlay<List<Queue.Saved>> queues,
+    WriteOverlay<Crawl.Saved> crawls,
+    WriteOverlay<BTree.Node> nodes,
+    WriteOverlay<FrontierPartition.Roots> roots,
     WriteOverlay<FrontierTables.Settings> settings,
     WriteOverlay<DeduplicationLog.Saved> receipts,
-    WriteOverlay<Long> limits,
     Predicate<QueueName> isFormerKey) {
 
   void flush() {
-    List.of(urls, pages, dates, leases, queues, settings, receipts, limits)
+    List.of(
+            urls, pages, tails, dates, leases, queueKeys, queues, crawls, nodes, roots, settings,
+            receipts)
         .forEach(WriteOverlay::flush);
   }
 }

@@ -1,21 +1,28 @@
 package tessera.frontier;
 
+import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import tessera.frontier.BTree.Entry;
 
 /**
- * The URLs of one queue that wait for a date: the {@code dates} table, and over it a heap of eight
- * bytes a URL. An entry that the table no longer agrees with stays in the heap until it surfaces,
- * or until such entries are half of the heap.
+ * The URLs of one queue that wait for a date. The table {@code dates} has them by slot, and a tree
+ * by date.
  */
-final class ScheduledUrls extends LongHeap {
-  /** Early in 2106. Later dates are held as this one, so that a date fits in half of an entry. */
+final class ScheduledUrls {
+  /** Early in 2106. Later dates are held as this one, so that a date fits in 32 bits. */
   private static final long LAST_DATE = 0xffff_ffffL;
 
   private final int queue;
-  private int stale;
+  final BTree byDate;
 
-  ScheduledUrls(int queue) {
+  /** The first date, if there is any. It is saved, so that filing a queue reads no node. */
+  private long earliest;
+
+  ScheduledUrls(int queue, BTree byDate, long earliest) {
     this.queue = queue;
+    this.byDate = byDate;
+    this.earliest = earliest;
   }
 
   /** The nearest date that fits in 32 bits. */
@@ -23,63 +30,55 @@ final class ScheduledUrls extends LongHeap {
     return Math.clamp(date, 0, LAST_DATE);
   }
 
-  /** No later than the first date; {@link Long#MAX_VALUE} if no URL waits. */
+  /** The first date; {@link Long#MAX_VALUE} if no URL waits. */
   long earliest() {
-    return size() == 0 ? Long.MAX_VALUE : dateOf(first());
+    return byDate.isEmpty() ? Long.MAX_VALUE : earliest;
   }
 
   /** Adds a URL that is not waiting. */
   void add(RoundWrites round, int slot, long date) {
     round.dates().add(FrontierTables.key(queue, slot), held(date));
-    index(slot, held(date));
+    index(round, slot, held(date));
   }
 
-  /** Adds to the heap what the table already holds. */
-  void index(int slot, long date) {
-    push(entry(date, slot));
+  /** Adds to the tree what the table already holds. */
+  void index(RoundWrites round, int slot, long date) {
+    earliest = Math.min(earliest(), date);
+    byDate.add(round, new Entry(date, slot));
   }
 
   /** Removes a URL, and says whether it was waiting. */
   boolean cancel(RoundWrites round, int slot) {
-    long key = FrontierTables.key(queue, slot);
-    if (size() == 0 || round.dates().get(key).isEmpty()) {
-      return false;
-    }
-    round.dates().remove(key);
-    if (++stale > size() / 2) {
-      retain(entry -> live(round, entry));
-      stale = 0;
-    }
-    return true;
+    Optional<Long> date =
+        byDate.isEmpty() ? Optional.empty() : round.dates().get(FrontierTables.key(queue, slot));
+    date.ifPresent(due -> remove(round, new Entry(due, slot)));
+    return date.isPresent();
   }
 
-  /** The slot of the URL that has been due the longest. */
+  /** The URLs that have been due the longest, up to so many. */
+  List<Entry> due(RoundWrites round, long today, int most) {
+    return earliest() > today
+        ? List.of()
+        : byDate.range(round, Entry.LEAST, most).stream()
+            .filter(entry -> entry.order() <= today)
+            .toList();
+  }
+
+  /** The slot of the first of those. */
   OptionalInt firstDue(RoundWrites round, long today) {
-    while (size() > 0 && earliest() <= today) {
-      if (live(round, first())) {
-        return OptionalInt.of((int) first());
-      }
-      pop();
-      stale--;
-    }
-    return OptionalInt.empty();
+    return due(round, today, 1).stream().mapToInt(Entry::id).findFirst();
   }
 
   /** Removes the URL that {@link #firstDue} has just named. */
-  void removeFirst(RoundWrites round) {
-    round.dates().remove(FrontierTables.key(queue, (int) pop()));
+  void removeFirst(RoundWrites round, int slot) {
+    remove(round, new Entry(earliest, slot));
   }
 
-  private boolean live(RoundWrites round, long entry) {
-    return round.dates().get(FrontierTables.key(queue, (int) entry)).orElse(-1L) == dateOf(entry);
-  }
-
-  /** The date is shifted, so that the signed order of entries is the order of their dates. */
-  private static long entry(long date, int slot) {
-    return FrontierTables.key((int) date + Integer.MIN_VALUE, slot);
-  }
-
-  private static long dateOf(long entry) {
-    return (entry >> 32) - Integer.MIN_VALUE;
+  private void remove(RoundWrites round, Entry entry) {
+    round.dates().remove(FrontierTables.key(queue, entry.id()));
+    byDate.remove(round, entry);
+    if (entry.order() == earliest) {
+      earliest = byDate.first(round).map(Entry::order).orElse(0L);
+    }
   }
 }
