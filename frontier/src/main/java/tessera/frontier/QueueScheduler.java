@@ -13,8 +13,9 @@ import tessera.frontier.BTree.Entry;
  * when it can next give them, and the one that has been able to for longest goes first. So neither
  * the passing of time nor a new default delay moves any queue.
  *
- * <p>Politeness delays follow the partition's own clock, in milliseconds. It is monotonic, is saved
- * with each change, and after a recovery goes on from there. So it never runs ahead of real time.
+ * <p>Politeness delays follow the partition's own clock, in milliseconds. It is monotonic, and is
+ * saved with each change. A recovery sets it to the latest start of any delay, and all delays that
+ * may still have been running start again then.
  */
 final class QueueScheduler {
   /** Where a queue is filed, and by which time. */
@@ -39,15 +40,28 @@ final class QueueScheduler {
 
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  /** The clock, and how many queues have been filed. */
-  record Saved(long millis, long filings) {
-    static final Saved INITIAL = new Saved(0, 0);
+  /** A delay that starts later than this after the last saved time keeps its start. */
+  private static final long MAX_SKIPPED_MILLIS = 60_000;
+
+  /**
+   * The clock.
+   *
+   * @param skipped by how much recoveries have put it forward, in all
+   * @param filings how many queues have been filed
+   */
+  record Saved(long millis, long latestStart, long skipped, long filings) {
+    static final Saved INITIAL = new Saved(0, 0, 0, 0);
   }
 
+  /** A delay that ends by this time was over before the recovery. */
+  private final long interruptedMillis;
+
+  private final long skippedMillis;
   private final long recoveredMillis;
   private final long recoveredNanos;
   private long defaultDelaySeconds;
   private long filings;
+  private long latestStart;
 
   /** Since the recovery. */
   private long elapsedNanos;
@@ -56,13 +70,16 @@ final class QueueScheduler {
 
   QueueScheduler(Saved saved, long defaultDelaySeconds, long nanos) {
     this.defaultDelaySeconds = defaultDelaySeconds;
-    recoveredMillis = saved.millis;
+    interruptedMillis = saved.millis - saved.skipped;
+    recoveredMillis =
+        Math.clamp(saved.latestStart, saved.millis, saved.millis + MAX_SKIPPED_MILLIS);
+    skippedMillis = saved.skipped + recoveredMillis - saved.millis;
     recoveredNanos = nanos;
     filings = saved.filings;
   }
 
   Saved saved() {
-    return new Saved(millis(), filings);
+    return new Saved(millis(), latestStart, skippedMillis, filings);
   }
 
   void setDefaultDelay(long seconds) {
@@ -88,6 +105,7 @@ final class QueueScheduler {
         recoveredMillis
             + Math.ceilDiv(elapsedNanos, NANOS_PER_MILLI)
             + Math.clamp(afterMillis, 0, MAX_MILLIS);
+    latestStart = Math.max(latestStart, start);
     queue.everLeased = true;
     queue.restingSince = Math.max(queue.restingSince, start);
   }
@@ -104,7 +122,7 @@ final class QueueScheduler {
     if (delay <= 0) {
       return Math.min(since, millis());
     }
-    return delay + (since + delay > recoveredMillis ? Math.max(since, recoveredMillis) : since);
+    return delay + (since + delay > interruptedMillis ? Math.max(since, recoveredMillis) : since);
   }
 
   /** Whether a queue can give URLs now. */

@@ -1,5 +1,6 @@
 package tessera.core.input;
 
+import java.util.function.IntConsumer;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.LinkedHashSet;
@@ -124,6 +125,11 @@ public final class LocalFiles implements AutoCloseable {
   /** See {@link LocalDisk#tableHeapBytes}. */
   public long tableHeapBytes(long heapBytes) {
     return disk.tableHeapBytes(heapBytes);
+  }
+
+  /** See {@link LocalDisk#overlap}. */
+  public void overlap(int count, IntConsumer read) {
+    disk.overlap(count, read);
   }
 
   /** How much more can be written. */

@@ -1,5 +1,6 @@
 package tessera.core.input;
 
+import java.util.function.IntConsumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -119,6 +120,11 @@ public final class WatchedDisk implements LocalDisk {
   @Override
   public long tableHeapBytes(long heapBytes) {
     return disk.tableHeapBytes(heapBytes);
+  }
+
+  @Override
+  public void overlap(int count, IntConsumer read) {
+    disk.overlap(count, read);
   }
 
   @Override

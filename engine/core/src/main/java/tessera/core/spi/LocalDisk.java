@@ -1,5 +1,6 @@
 package tessera.core.spi;
 
+import java.util.function.IntConsumer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -32,6 +33,16 @@ public interface LocalDisk {
    */
   default long tableHeapBytes(long heapBytes) {
     return Math.clamp(heapBytes / 6 * 5 - (160 << 20), heapBytes / 3, heapBytes / 4 * 3);
+  }
+
+  /**
+   * Runs so many small tasks that only read files, perhaps on several threads at once, so that the
+   * disk can work on them together. None may wait through the scheduler.
+   */
+  default void overlap(int count, IntConsumer read) {
+    for (int item = 0; item < count; item++) {
+      read.accept(item);
+    }
   }
 
   /** The directory, for messages. */

@@ -1,5 +1,6 @@
 package tessera.formats.local;
 
+import java.util.function.IntConsumer;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -79,7 +80,12 @@ public final class UnlinkedFiles implements LocalDisk {
   private @Nullable Semaphore cacheRoom;
 
   public UnlinkedFiles(Path directory) {
-    this(directory, UnlinkedFiles::spareMemory);
+    // Benchmarks set the property, to show how files that exceed the memory would fare.
+    this(
+        directory,
+        () ->
+            Objects.requireNonNullElseGet(
+                Long.getLong("tessera.cacheBytes"), UnlinkedFiles::spareMemory));
   }
 
   /** The size is asked for only when a file is needed, since that takes a fresh JVM some time. */
@@ -110,6 +116,11 @@ public final class UnlinkedFiles implements LocalDisk {
   public long spareHeapBytes() {
     Runtime jvm = Runtime.getRuntime();
     return jvm.maxMemory() - jvm.totalMemory() + jvm.freeMemory();
+  }
+
+  @Override
+  public void overlap(int count, IntConsumer read) {
+    OverlappedReads.run(count, read);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tessera.core.table.access;
 
+import java.util.TreeMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -62,17 +63,26 @@ public final class ObjectReads<K, V> implements TableAccess {
     return Objects.requireNonNull(cache.get(encoded)).map(value -> decode(value, 0, value.length));
   }
 
-  /** Afterwards all of these keys are at hand, even if earlier ones had to make room. */
+  /** Afterwards all of these keys that others own are at hand, even if earlier ones had to make
+   * room. Of its own that are on the disk, as many are as fit. */
   public void prefetch(Collection<K> keys) {
     if (bytes > maxBytes) {
       clearCache();
     }
     Set<EncodedKey> missing = new LinkedHashSet<>();
+    Map<Integer, List<byte[]>> spilled = new TreeMap<>();
     for (K key : keys) {
       EncodedKey encoded = new EncodedKey(table, key);
-      if (table.partitionIfOwned(encoded.partition) == null && !cache.containsKey(encoded)) {
+      ObjectPartition<K, V> owned = table.partitionIfOwned(encoded.partition);
+      if (owned == null && !cache.containsKey(encoded)) {
         missing.add(encoded);
+      } else if (owned != null && owned.hasRuns()) {
+        spilled.computeIfAbsent(encoded.partition, _ -> new ArrayList<>()).add(encoded.bytes);
       }
+    }
+    spilled.forEach((partition, own) -> table.partition(partition).prefetch(own));
+    if (missing.isEmpty()) {
+      return;
     }
     List<EncodedKey> asked = List.copyOf(missing);
     Batch batch = start(asked, (key, sink) -> sink.write(key.bytes));

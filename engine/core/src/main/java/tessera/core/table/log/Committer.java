@@ -59,13 +59,10 @@ final class Committer {
       bytes = recent.log().slab(address);
       at = Log.offset(address);
       present = !LogRecord.isTombstone(bytes, at);
-    } else if (runs != null) {
-      RecordCursor found = runs.find(key, from, length);
-      if (found != null) {
-        bytes = found.bytes;
-        at = found.at;
-        present = true;
-      }
+    } else if (runs != null && runs.find(key, from, length)) {
+      bytes = runs.bytes;
+      at = runs.at;
+      present = true;
     }
     return present;
   }

@@ -26,8 +26,8 @@ import tessera.protocol.WireException;
  * </pre>
  *
  * <p>In memory there are no runs, and the map has every entry. Once spilled, the map has only
- * recent writes, and becomes a new run whenever it has its share of {@link TableMemory}. A round
- * with more writes than that sorts them on the disk, and commits them as one run. Either way a
+ * recent writes, and becomes a new run when {@link TableMemory} says so. A round
+ * with more writes than its share sorts them on the disk, and commits them as one run. Either way a
  * commit merges each key's writes into its whole old value, so reads never merge.
  *
  * <p>Reading a run may wait for another worker. So commits and restores, beside which nothing else
@@ -40,9 +40,6 @@ abstract sealed class LogPartition implements TablePartition
 
   /** What the map's index takes, on average. */
   static final int INDEX_BYTES_PER_KEY = 16;
-
-  /** Less than this fraction of a share is not worth a run. */
-  private static final int LEAST_RUN_FRACTION = 4;
 
   /** Memory is counted again whenever this fraction of a share has been written. */
   private static final int COUNTING_FRACTION = 16;
@@ -108,6 +105,8 @@ abstract sealed class LogPartition implements TablePartition
   /** Its part of what {@link #memory} has counted. */
   private long countedBytes;
 
+  private long countedMapBytes;
+
   /** How much more may be written before it counts again. */
   private long bytesUntilCount;
 
@@ -141,7 +140,7 @@ abstract sealed class LogPartition implements TablePartition
 
   // Reading.
 
-  final boolean hasRuns() {
+  public final boolean hasRuns() {
     return !runs.isEmpty();
   }
 
@@ -157,7 +156,7 @@ abstract sealed class LogPartition implements TablePartition
 
   /** Finds single keys in a partition that has runs. */
   final class Reader {
-    private final Runs.Lookup lookup = runs.lookup();
+    private final Runs.Lookup lookup = runs.lookupForKernel();
     private final Committer seeker = new Committer(frozen, lookup, null);
 
     /** A copy of the key's value, if it has one. */
@@ -170,6 +169,12 @@ abstract sealed class LogPartition implements TablePartition
       return Arrays.copyOfRange(
           seeker.bytes, from, from + LogRecord.valueLength(seeker.bytes, seeker.at));
     }
+  }
+
+  /** Has those of these keys that are on the disk read together. */
+  public final void prefetch(List<byte[]> keys) {
+    runs.prefetch(
+        keys.stream().filter(key -> frozen.find(key, 0, key.length) == LogIndex.ABSENT).toList());
   }
 
   /** Visits the record of each entry. */
@@ -249,6 +254,7 @@ abstract sealed class LogPartition implements TablePartition
     beginCommit(kept);
     long logged = frozen.appendedBytes();
     boolean withinBound = commitsInMemory() ? applyWrites() : commitSorted();
+    runs.endRound();
     frozen.clean();
     settle(Math.max(0, frozen.appendedBytes() - logged));
     committing = false;
@@ -292,7 +298,7 @@ abstract sealed class LogPartition implements TablePartition
     RecordSorter writes = sorter();
     moveWrites(writes);
     dropWrites();
-    boolean asRun = !hasRuns() || writes.addedBytes() > memory.shareBytes() / LEAST_RUN_FRACTION;
+    boolean asRun = !hasRuns() || writes.addedBytes() > memory.largeRoundBytes();
     if (asRun) {
       flush();
     }
@@ -315,11 +321,7 @@ abstract sealed class LogPartition implements TablePartition
       dropWrites();
       count(0);
     }
-    long share = memory.shareBytes();
-    if (frozen.size() > 0
-        && (memory.isOverLimit()
-            ? frozen.bytes() >= share / LEAST_RUN_FRACTION
-            : hasRuns() && frozen.bytes() >= share)) {
+    if (frozen.size() > 0 && memory.isDueForFlush(frozen.bytes(), hasRuns())) {
       flush();
     }
     if (hasRuns()) {
@@ -368,6 +370,8 @@ abstract sealed class LogPartition implements TablePartition
             + (flushedLog == null ? 0 : flushedLog.pinnedBytes());
     memory.add(bytes - countedBytes);
     countedBytes = bytes;
+    memory.resizeMap(countedMapBytes, frozen.bytes());
+    countedMapBytes = frozen.bytes();
   }
 
   @Override
@@ -558,5 +562,7 @@ abstract sealed class LogPartition implements TablePartition
     runs.clear();
     memory.add(-countedBytes);
     countedBytes = 0;
+    memory.resizeMap(countedMapBytes, 0);
+    countedMapBytes = 0;
   }
 }

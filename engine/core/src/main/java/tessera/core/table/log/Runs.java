@@ -1,10 +1,10 @@
 package tessera.core.table.log;
 
+import java.util.Arrays;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import tessera.protocol.WireException;
 
 /**
@@ -22,7 +22,11 @@ final class Runs {
   /** How many bytes may be merged for each that was written. */
   private static final int MERGING_RATE = 8;
 
+  /** Neighbours often share a block. */
+  private static final int KEYS_PER_READER = 4;
+
   private final TableMemory memory;
+  private final FetchedRecords fetched = new FetchedRecords();
 
   /** The oldest first. */
   private final List<Run> complete = new ArrayList<>();
@@ -58,7 +62,7 @@ final class Runs {
   }
 
   long bytes() {
-    return indexBytes;
+    return indexBytes + fetched.bytes();
   }
 
   /** All that a checkpoint must hold. Those of one run are in order. */
@@ -80,6 +84,7 @@ final class Runs {
    */
   void finish(RunWriter writer, boolean hasAll) {
     writer.finish();
+    fetched.clear();
     Run run = growing.removeLast();
     if (hasAll) {
       clear();
@@ -91,6 +96,7 @@ final class Runs {
 
   void clear() {
     all().forEach(Run::release);
+    fetched.clear();
     complete.clear();
     growing.clear();
     creditBytes = 0;
@@ -129,27 +135,97 @@ final class Runs {
   }
 
   Lookup lookup() {
-    return new Lookup(cursorsOf(complete));
+    return new Lookup(/* keeps= */ false);
+  }
+
+  /** For a kernel's reads. Those of a serving job are few, and most come before a write. */
+  Lookup lookupForKernel() {
+    return new Lookup(memory.serves());
+  }
+
+  /** Reads these keys together, and keeps what fits of them until {@link #endRound}. */
+  void prefetch(List<byte[]> keys) {
+    List<byte[]> wanted = new ArrayList<>();
+    for (byte[] key : keys) {
+      if (mayHave(key) && fetched.get(key, 0, key.length) == null) {
+        wanted.add(key);
+      }
+    }
+    // Reading an opened piece waits for another worker, which only a task may.
+    if (wanted.size() < 2 || readsInPlace()) {
+      return;
+    } else if (fetched.bytes() > memory.shareBytes() / 2) {
+      fetched.clear();
+    }
+    wanted.sort(Arrays::compareUnsigned);
+    memory.overlap(
+        Math.ceilDiv(wanted.size(), KEYS_PER_READER),
+        item -> {
+          Lookup lookup = new Lookup(/* keeps= */ true);
+          int end = Math.min(wanted.size(), (item + 1) * KEYS_PER_READER);
+          for (int at = item * KEYS_PER_READER; at < end; at++) {
+            if (fetched.bytes() < memory.shareBytes()) {
+              lookup.rewind();
+              var _ = lookup.find(wanted.get(at), 0, wanted.get(at).length);
+            }
+          }
+        });
+  }
+
+  private boolean mayHave(byte[] key) {
+    long hash = LogMap.hash(key, 0, key.length);
+    for (Run run : complete) {
+      Run.Piece piece = run.pieces.get(run.pieceOf(key, 0, key.length));
+      if (KeyFilter.mayHave(piece.index.filter(), hash)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void endRound() {
+    fetched.clear();
   }
 
   /** Finds single keys, for one thread, until the runs change. It is quickest if they ascend. */
-  static final class Lookup {
-    private final List<RunCursor> cursors;
+  final class Lookup {
+    private final List<RunCursor> cursors = cursorsOf(complete);
 
-    private Lookup(List<RunCursor> cursors) {
-      this.cursors = cursors;
+    /** Whether it adds what it reads to the fetched records. */
+    private final boolean keeps;
+
+    /** After a {@link #find} that has succeeded, the record is in this array, at this place. */
+    byte[] bytes = RecordCursor.NO_BYTES;
+
+    int at;
+
+    private Lookup(boolean keeps) {
+      this.keeps = keeps;
     }
 
-    /** A cursor at the key's value, if it has one. See {@link RunCursor#find}. */
-    @Nullable RecordCursor find(byte[] key, int at, int length) {
-      long hash = LogMap.hash(key, at, length);
+    /** Says whether the key has a value. See {@link RunCursor#find}. */
+    boolean find(byte[] key, int keyAt, int length) {
+      byte[] record = fetched.get(key, keyAt, length);
+      if (record != null) {
+        return isAtValue(record, 0);
+      }
+      long hash = LogMap.hash(key, keyAt, length);
       for (int i = 0; i < cursors.size(); i++) {
         RunCursor cursor = cursors.get(i);
-        if (cursor.find(key, at, length, hash)) {
-          return LogRecord.isTombstone(cursor.bytes, cursor.at) ? null : cursor;
+        if (cursor.find(key, keyAt, length, hash)) {
+          if (keeps) {
+            fetched.add(cursor.bytes, cursor.at, memory.shareBytes());
+          }
+          return isAtValue(cursor.bytes, cursor.at);
         }
       }
-      return null;
+      return false;
+    }
+
+    private boolean isAtValue(byte[] found, int place) {
+      bytes = found;
+      at = place;
+      return !LogRecord.isTombstone(found, place);
     }
 
     void rewind() {

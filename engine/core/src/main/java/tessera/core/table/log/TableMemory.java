@@ -1,5 +1,6 @@
 package tessera.core.table.log;
 
+import java.util.function.IntConsumer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -13,6 +14,9 @@ import tessera.core.input.LocalFiles;
 public final class TableMemory {
   /** Spilled partitions have this fraction of the limit for recent writes, and for pending ones. */
   private static final int SHARE_FRACTION = 4;
+
+  /** Less than this fraction of a share is not worth a run. */
+  private static final int LEAST_RUN_FRACTION = 4;
 
   /** Clients wait while a serving job's new run is saved. */
   private static final int MAX_SERVING_SHARE_BYTES = 16 << 20;
@@ -31,6 +35,11 @@ public final class TableMemory {
   private final Optional<LocalFiles> files;
   private final boolean serves;
   private final AtomicLong heldBytes = new AtomicLong();
+
+  // Of the sizes of the partitions' maps, in KiB: their sum, and that of their squares.
+  private final AtomicLong mapSizes = new AtomicLong();
+  private final AtomicLong mapSquares = new AtomicLong();
+
   private final Optional<RunFiles> runFiles;
   private final AtomicInteger spilledPartitions = new AtomicInteger();
   private volatile long limitBytes = Long.MAX_VALUE / 2;
@@ -71,6 +80,45 @@ public final class TableMemory {
     if (bytes != 0) {
       heldBytes.addAndGet(bytes);
     }
+  }
+
+  /** One partition's map has changed its size. */
+  void resizeMap(long beforeBytes, long bytes) {
+    long before = beforeBytes >> 10;
+    long now = bytes >> 10;
+    if (serves && now != before) {
+      mapSizes.addAndGet(now - before);
+      mapSquares.addAndGet(now * now - before * before);
+    }
+  }
+
+  /**
+   * Whether a map of this size is to become a run. A batch job keeps most of the limit free for a
+   * round's writes. A serving job's rounds are small, so its maps use all of it, and the largest go
+   * first: runs are then few and long, and a small table that is much used stays in memory.
+   */
+  boolean isDueForFlush(long bytes, boolean hasRuns) {
+    if (hasRuns && bytes >= (serves ? MAX_SERVING_SHARE_BYTES : shareBytes())) {
+      return true;
+    }
+    // The mean is weighted by size, so the largest map reaches it.
+    return isOverLimit()
+        && bytes >= shareBytes() / LEAST_RUN_FRACTION
+        && bytes >> 10 >= mapSquares.get() / Math.max(1, mapSizes.get());
+  }
+
+  /** A round that writes more to a spilled partition is committed as a run of its own. */
+  long largeRoundBytes() {
+    return serves ? shareBytes() : shareBytes() / LEAST_RUN_FRACTION;
+  }
+
+  boolean serves() {
+    return serves;
+  }
+
+  /** See {@link LocalFiles#overlap}. */
+  void overlap(int count, IntConsumer read) {
+    files.orElseThrow().overlap(count, read);
   }
 
   void addSpilledPartitions(int count) {
