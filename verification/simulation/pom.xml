@@ -18,7 +18,6 @@
     <dependency>
       <groupId>dev.tessera</groupId>
       <artifactId>tessera-frontier</artifactId>
-      <scope>test</scope>
       <exclusions>
         <!-- With a logger, every simulated node would write to the console. -->
         <exclusion>

@@ -57,7 +57,7 @@ class ArchitectureTest {
     "server, api protocol core formats net",
     "client, api protocol net",
     "yarn, api protocol core formats net client",
-    "simulation, api protocol core formats graph jobs testkit",
+    "simulation, api protocol core formats graph jobs testkit frontier",
     "testkit, api protocol core formats",
     "frontier, api protocol core formats net server client",
   })

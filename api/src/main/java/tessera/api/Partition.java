@@ -1,5 +1,6 @@
 package tessera.api;
 
+import java.util.Optional;
 import java.util.List;
 
 /**
@@ -25,6 +26,14 @@ public interface Partition {
    * may change it, so keep readings only in {@link Derived} state, never in a table.
    */
   long nanoTime();
+
+  /**
+   * For a service: why the job's tables have no room to grow, if its last round found that on any
+   * worker. It should then refuse what adds entries. Room is kept for changing and removing them.
+   */
+  default Optional<String> whyFull() {
+    return Optional.empty();
+  }
 
   LongTable.View of(LongTable table);
 

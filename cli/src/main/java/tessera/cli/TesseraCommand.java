@@ -1,5 +1,6 @@
 package tessera.cli;
 
+import tessera.cli.operate.FrontierCommand;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -80,6 +81,7 @@ final class TesseraCommand {
     commands.put("accept-records", AcceptRecordsCommand::new);
     commands.put("table", TableCommand::new);
     commands.put("graph", GraphCommand::parser);
+    commands.put("frontier", FrontierCommand::new);
     commands.put("backup", BackupCommand::new);
     commands.put("restore", RestoreCommand::parser);
     commands.put("train", TrainCommand::new);

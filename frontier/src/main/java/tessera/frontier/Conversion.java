@@ -83,12 +83,17 @@ final class Conversion {
         _ -> true,
         state -> {
           controller.serve();
-          do {
-            controller.pass(convert);
-          } while (controller.get(unfinished) != 0);
+          finish(controller);
           controller.serveForever();
           return state;
         });
+  }
+
+  /** Runs the passes that are left. */
+  void finish(Controller controller) {
+    do {
+      controller.pass(convert);
+    } while (controller.get(unfinished) != 0);
   }
 
   private void convert(Partition partition) {
@@ -96,7 +101,7 @@ final class Conversion {
     Progress before = partition.of(progress).get(ownKey).orElse(Progress.at(0));
     Map<Long, List<QueueTransfer>> arrived = new TreeMap<>();
     partition.of(transfers).forEach(arrived::put);
-    if (before.equals(Progress.DONE) && arrived.isEmpty()) {
+    if (before.equals(Progress.DONE) && arrived.isEmpty() && partition.of(saved.formerQueues().saved()).size() == 0) {
       return;
     }
     Pass pass = new Pass(partition);

@@ -48,7 +48,7 @@ final class FrontierPartition {
   private final long recoveries;
   private final Nodes nodes;
   final Queues queues;
-  private final Leases leases;
+  final Leases leases;
   private final QueueScheduler queueScheduler;
   private final RankOrder order;
   private final DeduplicationLog deduplicationLog;
@@ -56,6 +56,7 @@ final class FrontierPartition {
   private Nodes.Saved savedNodes;
   private long answeredBytes;
   private boolean listedThisRound;
+  private Optional<String> whyFull = Optional.empty();
 
   /** The round in which it was built, until that goes on. */
   private @Nullable RoundWrites firstRound;
@@ -105,6 +106,7 @@ final class FrontierPartition {
     RoundWrites round = beginRound(partition);
     leases.expire(round, (held, date) -> reschedule(round, queues, held, date));
     order.beginRound(partition);
+    whyFull = partition.whyFull();
     answeredBytes = 0;
     listedThisRound = false;
     List<Optional<Command>> commands =
@@ -228,17 +230,26 @@ final class FrontierPartition {
     queueScheduler.setDate(asked.today());
     List<Integer> deferred = new ArrayList<>();
     List<Integer> refused = new ArrayList<>();
+    Optional<String> cause = Optional.empty();
     for (int at = 0; at < asked.items().size(); at++) {
       Command.Item item = asked.items().get(at);
       if (deduplicationLog.mayBeDeletedSince(item.url().queue(), asked.began())) {
         deferred.add(at);
+      } else if (whyFull.isPresent() && isNew(round, item.url())) {
+        refused.add(at);
+        cause = whyFull.map(why -> "the frontier is full, and takes no new URLs: " + why);
       } else if (put(round, item, asked.today()) == Outcome.REFUSED) {
         refused.add(at);
+        cause = cause.or(() -> Optional.of(item.url().text() + " has had too many completions within a day to remember their ids"));
       }
     }
     return deferred.isEmpty() && refused.isEmpty()
         ? new Answer.Done(asked.items().size())
-        : new Answer.Deferred(deferred, refused, deduplicationLog.nextSerial());
+        : new Answer.Deferred(deferred, refused, cause.orElse(""), deduplicationLog.nextSerial());
+  }
+
+  private boolean isNew(RoundWrites round, Url url) {
+    return queues.find(round, url.queue()).flatMap(queue -> queue.find(round, url)).isEmpty();
   }
 
   /** What an item's completion does to its queue. */

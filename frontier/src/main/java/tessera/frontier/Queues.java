@@ -355,7 +355,8 @@ final class Queues {
     }
   }
 
-  private void evict() {
+  /** No queue may have unsaved changes, or be used afterwards unless it is found again. */
+  void evict() {
     int kept = Math.max(MIN_KEPT, KEPT_IN_JOB / keys.partitions());
     for (Iterator<Map.Entry<Long, Bucket>> oldest = buckets.entrySet().iterator();
         buckets.size() > kept; ) {

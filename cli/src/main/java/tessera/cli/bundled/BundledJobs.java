@@ -1,5 +1,6 @@
 package tessera.cli.bundled;
 
+import tessera.frontier.FrontierExport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,7 @@ public final class BundledJobs {
               "Counts the words of text, which are split at ASCII white space."),
           new Entry("graph-export", ExportColumns::new, ""),
           new Entry("graph-load", LoadColumns::new, ""),
+          new Entry(FrontierExport.CODE, FrontierExport::new, ""),
           new Entry("ledger", Ledger::new, ""),
           new Entry("counters", Counters::new, ""),
           new Entry(

@@ -1,5 +1,6 @@
 package tessera.cli.operate;
 
+import java.util.ArrayList;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -49,7 +50,8 @@ public final class StatusCommand implements Action {
     ClusterDirectory directory = cluster.open();
     try (ProtocolClient client = ProtocolClient.connect(directory).withTimeout(timeout)) {
       Status status = client.status();
-      List<String> warnings = ExpiryWarnings.of(status, directory, client, Instant.now());
+      List<String> warnings = new ArrayList<>(StatusText.shortages(status));
+      warnings.addAll(ExpiryWarnings.of(status, directory, client, Instant.now()));
       if (json) {
         StatusJson.of(status).put("warnings", warnings).print();
       } else {

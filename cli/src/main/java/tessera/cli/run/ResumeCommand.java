@@ -57,6 +57,11 @@ public final class ResumeCommand implements Action {
     }
   }
 
+  /** Shows the progress of a job that another command has started, and throws unless it succeeds. */
+  public static void follow(ClusterDirectory directory, ProtocolClient client, String job) {
+    JobFollower.followNamed(directory, client, client.specification(job), new EventsFile());
+  }
+
   /**
    * Throws if the job is done, but a table, graph or column that it saved cannot be read. A later
    * version will do, since readers are promised only this version or a later one.

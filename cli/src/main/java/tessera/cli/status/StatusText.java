@@ -1,5 +1,6 @@
 package tessera.cli.status;
 
+import tessera.protocol.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -38,6 +39,20 @@ public final class StatusText {
       text.add(table("SAVED,FILES,LOST,SURVIVES,IN STORE,", status.saved(), StatusText::cells));
     }
     return text.add(table("JOB,STATE,ROUND,SAVED,", status.jobs(), StatusText::cells)).toString();
+  }
+
+  /** The jobs whose last round found a worker short of room. */
+  public static List<String> shortages(Status status) {
+    List<String> warnings = new ArrayList<>();
+    for (Status.Job job : status.jobs()) {
+      for (Status.EventCount events : job.events()) {
+        if (events.last().kind().equals("round") && !job.state().stopped()) {
+          events.last().get(Event.FULL).ifPresent(why -> warnings.add(job.name() + " is full: " + why));
+          events.last().get(Event.NEARLY_FULL).ifPresent(why -> warnings.add(job.name() + " is nearly full: " + why));
+        }
+      }
+    }
+    return warnings;
   }
 
   private static String durability(int lostDisks) {

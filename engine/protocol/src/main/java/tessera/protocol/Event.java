@@ -32,6 +32,10 @@ public record Event(long serial, String kind, List<Field> fields) {
     }
   }
 
+  // In a round of serving, these say which worker is short of room, and of what.
+  public static final String FULL = "why_full";
+  public static final String NEARLY_FULL = "why_nearly_full";
+
   /**
    * The fields that a round or a pass has whatever its job. The others are the job's aggregates.
    */
@@ -48,6 +52,8 @@ public record Event(long serial, String kind, List<Field> fields) {
           "kept_parts",
           "published_rows",
           "kept_lines",
+          FULL,
+          NEARLY_FULL,
           "slowest_worker");
 
   /** Of a round or a pass: the job's aggregates that it updated. */

@@ -39,6 +39,7 @@ final class PutStream implements StreamObserver<URLItem> {
   private static final long MOST_BATCH_BYTES = 2 << 20;
   private static final long MOST_STREAM_BYTES = 16 << 20;
   private static final long MOST_GATEWAY_BYTES = 96 << 20;
+  private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private record Pending(String id, Items.Parsed item, int bytes) {
     Optional<Completing> completing() {
@@ -67,6 +68,7 @@ final class PutStream implements StreamObserver<URLItem> {
   private Deferred unconfirmed = new Deferred();
 
   private boolean pinging;
+  private long nextWarningNanos = System.nanoTime();
   private long bytes;
   private int credit;
 
@@ -233,13 +235,20 @@ final class PutStream implements StreamObserver<URLItem> {
       settle(settled, status);
     }
     if (!refused.isEmpty()) {
-      LoggerFactory.getLogger(PutStream.class)
-          .warn(
-              "{} completions failed, since {} has had too many within a day to remember their ids",
-              refused.size(),
-              refused.getFirst().item.url().text());
+      if (isDueForWarning()) {
+        LoggerFactory.getLogger(PutStream.class)
+            .warn("{} items failed: {}", refused.size(), deferred.refusal);
+      }
       settle(refused, AckMessage.Status.FAIL);
     }
+  }
+
+  /** A full frontier refuses items in every batch. */
+  private synchronized boolean isDueForWarning() {
+    long now = System.nanoTime();
+    boolean due = now - nextWarningNanos >= 0;
+    nextWarningNanos = due ? now + WARNING_INTERVAL_NANOS : nextWarningNanos;
+    return due;
   }
 
   private boolean crawlerWaits() {
@@ -278,6 +287,9 @@ final class PutStream implements StreamObserver<URLItem> {
     final List<Pending> items = new ArrayList<>();
     final Map<Integer, Long> beganByPartition = new HashMap<>();
 
+    /** Why some other items were refused. */
+    String refusal = "";
+
     long bytes() {
       return items.stream().mapToLong(Pending::bytes).sum();
     }
@@ -296,6 +308,7 @@ final class PutStream implements StreamObserver<URLItem> {
           (partition, share) -> {
             if (answers.get(partition) instanceof Answer.Deferred answer) {
               beganByPartition.put(partition, answer.began());
+              refusal = answer.refused().isEmpty() ? refusal : answer.cause();
               Set<Integer> left = new HashSet<>(answer.items());
               Set<Integer> failed = new HashSet<>(answer.refused());
               for (int at = 0; at < share.size(); at++) {

@@ -13,9 +13,10 @@ public sealed interface Answer {
    * All items were stored but those at these positions. If their crawler still waits, send them
    * again with this {@link Command.Put#began}.
    *
-   * @param refused the positions of others that fail, since their URLs can remember no more ids
+   * @param refused the positions of others that fail
+   * @param cause why some of those do
    */
-  record Deferred(List<Integer> items, List<Integer> refused, long began) implements Answer {}
+  record Deferred(List<Integer> items, List<Integer> refused, String cause, long began) implements Answer {}
 
   /**
    * The change was not made, because the partition has forgotten what was changed since it began.

@@ -35,6 +35,7 @@ final class FakeFrontier implements FrontierJob {
   private final Map<Integer, Object> derived = new HashMap<>();
   private volatile long nanos;
   private long aggregate;
+  volatile Optional<String> whyFull = Optional.empty();
 
   @SuppressWarnings("unchecked")
   FakeFrontier(int partitions) {
@@ -107,6 +108,7 @@ final class FakeFrontier implements FrontierJob {
                   case "index" -> index;
                   case "count" -> partitions;
                   case "nanoTime" -> nanos;
+                  case "whyFull" -> whyFull;
                   case "update" -> aggregate += (long) arguments[1];
                   case "of" -> view((ObjectTable<?, ?>) arguments[0], index);
                   case "get" ->

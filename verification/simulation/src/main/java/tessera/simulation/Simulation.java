@@ -1,5 +1,6 @@
 package tessera.simulation;
 
+import tessera.simulation.workload.FrontierWorkload;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -122,6 +123,9 @@ public final class Simulation {
    */
   public static final long FIRST_LOST_SPILLING_SEED = 781_000_000_000L;
 
+  /** In the billion seeds from this one, every job is a frontier with so little memory too. */
+  public static final long FIRST_FRONTIER_SEED = 782_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
           FIRST_LOST_SPILLING_SEED,
@@ -220,6 +224,8 @@ public final class Simulation {
     }
     if (spills()) {
       world.limitTables(random.span(256, 256 << 10));
+    } else if (firstSeedOfRange == FIRST_FRONTIER_SEED) {
+      world.limitTables(random.span(2 << 10, 512 << 10));
     }
     world.log(shape + " " + world.latencies());
     cluster = new Cluster(world, shape);
@@ -356,6 +362,9 @@ public final class Simulation {
   }
 
   private Workload anyWorkload(String name) {
+    if (firstSeedOfRange == FIRST_FRONTIER_SEED) {
+      return new FrontierWorkload(cluster, name);
+    }
     if (spills() && random.oneIn(2)) {
       return SpillingWorkload.random(cluster, name);
     }

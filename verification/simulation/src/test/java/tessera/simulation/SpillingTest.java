@@ -1,5 +1,6 @@
 package tessera.simulation;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Timeout;
@@ -22,5 +23,17 @@ class SpillingTest {
             "event: recovery",
             "faults during a recovery",
             "outside updates acknowledged");
+  }
+
+  @Test
+  void frontierKeepsItsPromisesWhateverFails() {
+    Seeds seeds = Seeds.run(Simulation.FIRST_FRONTIER_SEED, Simulation.FIRST_FRONTIER_SEED + 59, 5);
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            "a file of sorted runs was filled",
+            "a full frontier refused a URL",
+            "event: recovery",
+            "URLs leased");
   }
 }

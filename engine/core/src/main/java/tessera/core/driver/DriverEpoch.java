@@ -1,5 +1,6 @@
 package tessera.core.driver;
 
+import tessera.core.job.Shortage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -120,6 +121,9 @@ public final class DriverEpoch {
   private final List<CompletableFuture<Boolean>> besideLoad = new ArrayList<>();
   private CompletableFuture<Boolean> nextStep = new CompletableFuture<>();
   private boolean resumesLoad;
+
+  /** What the last round of serving has found. */
+  private Optional<Shortage> shortage = Optional.empty();
 
   private final Set<String> shownAdvice = new HashSet<>();
   private Results latest = new Results(List.of(), List.of(), false, false, 0);
@@ -298,7 +302,13 @@ public final class DriverEpoch {
       leader.tell(new DriverMessage.AboutToPass(passKernels.add(command.kernel()) && iterating));
     }
     iterating = command.numbered() && (expectedRounds > 0 || command.round() >= MANY_ROUNDS);
-    Report step = runOnWorkers(command, own);
+    Report step =
+        runOnWorkers(
+            shortage
+                .filter(each -> each.isFull() && command.kernel() == RoundCommand.SERVE)
+                .map(each -> command.whileFull(each.describe(plan.members())))
+                .orElse(command),
+            own);
     RoundReport report = Wire.decode(RoundReport.class, step.report());
     try {
       RoundResults.check(job, report);
@@ -307,6 +317,7 @@ public final class DriverEpoch {
     }
     output.ifPresent(directory -> recordChecksums(directory, command, report));
     report.advice().stream().filter(shownAdvice::add).forEach(leader::note);
+    shortage = command.kernel() == RoundCommand.SERVE ? report.shortage() : shortage;
     List<Reply> replies = dispatch.replies(report);
     RoundCommand last = command.after(report.earlier().size());
     long nanos = leader.scope.nowNanos() - startNanos;
@@ -315,7 +326,7 @@ public final class DriverEpoch {
     latest =
         new Results(
             EventFields.ofRound(
-                job, last, expectedRounds, nanos / (1 + report.earlier().size()), step, report),
+                job, plan.members(), last, expectedRounds, nanos / (1 + report.earlier().size()), step, report),
             replies,
             latest.hasRows || wroteRows,
             expectedRounds > 0 && last.round() == expectedRounds && output.isPresent(),

@@ -1,5 +1,7 @@
 package tessera.core.driver;
 
+import tessera.protocol.Member;
+import tessera.protocol.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -53,6 +55,7 @@ public final class EventFields {
    */
   static List<Field> ofRound(
       Declarations job,
+      List<Member> members,
       RoundCommand command,
       long expectedRounds,
       long nanos,
@@ -72,6 +75,7 @@ public final class EventFields {
     if (expectedRounds > 0) {
       add.accept(Field.of("expected_rounds", expectedRounds));
     }
+    report.shortage().map(it -> Field.of(it.isFull() ? Event.FULL : Event.NEARLY_FULL, it.describe(members))).ifPresent(add);
     // The others are from second runs and borrowers in this very pass.
     long kept =
         outcome.keptParts().values().stream()

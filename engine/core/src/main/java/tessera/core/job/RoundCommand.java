@@ -1,5 +1,6 @@
 package tessera.core.job;
 
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,6 +56,19 @@ public record RoundCommand(
    * In place of a kernel: each service handles the {@link CallList} that a worker alone is told.
    */
   public static final int SERVE = -1;
+
+  /** A round of serving has no kernel, so its argument can carry this. */
+  public RoundCommand whileFull(String cause) {
+    return new RoundCommand(
+        round, numbered, kernel, cause.getBytes(StandardCharsets.UTF_8), shared, partPrefix, partSuffix, writingRound, repeat);
+  }
+
+  /** See {@link tessera.api.Partition#whyFull}. */
+  public Optional<String> whyFull() {
+    return kernel == SERVE && argument.length > 0
+        ? Optional.of(new String(argument, StandardCharsets.UTF_8))
+        : Optional.empty();
+  }
 
   /** How errors and the status name it. */
   public String label() {

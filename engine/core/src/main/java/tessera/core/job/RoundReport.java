@@ -1,5 +1,6 @@
 package tessera.core.job;
 
+import java.util.Optional;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +15,7 @@ import java.util.Map;
  *     double ones counting on from those
  * @param advice on calls that would make the job faster, for the driver to show once
  * @param earlier the magnitudes of each earlier round that the workers ran on the same command
+ * @param shortage the worst that a round of serving has found
  */
 public record RoundReport(
     Outcome outcome,
@@ -22,7 +24,8 @@ public record RoundReport(
     long[] magnitudes,
     int[] updated,
     List<String> advice,
-    List<long[]> earlier) {
+    List<long[]> earlier,
+    Optional<Shortage> shortage) {
   /**
    * The part that the program can observe, which is recorded.
    *

@@ -1,5 +1,7 @@
 package tessera.core.kernel;
 
+import tessera.core.job.Shortage;
+import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -48,6 +50,7 @@ final class Accumulators {
   /** See {@link RoundReport#earlier}. */
   final List<long[]> earlier = new ArrayList<>(0);
 
+  private Optional<Shortage> shortage = Optional.empty();
   private final TreeSet<String> advice = new TreeSet<>();
   private final Map<Integer, String> keptParts = new HashMap<>();
 
@@ -170,6 +173,7 @@ final class Accumulators {
     keptParts.putAll(outcome.keptParts());
     replies.putAll(report.replies());
     advice.addAll(report.advice());
+    report.shortage().ifPresent(this::add);
     for (int round = 0; round < report.earlier().size(); round++) {
       if (round == earlier.size()) {
         earlier.add(new long[magnitudeCount]);
@@ -178,6 +182,10 @@ final class Accumulators {
       long[] more = report.earlier().get(round);
       Arrays.setAll(sums, i -> Merger.addMagnitudes(sums[i], more[i]));
     }
+  }
+
+  void add(Shortage found) {
+    shortage = Optional.of(shortage.map(found::worse).orElse(found));
   }
 
   private void addNumbers(long[] moreLongs, long[] moreDoubles, long[] moreMagnitudes) {
@@ -221,7 +229,8 @@ final class Accumulators {
         magnitudes(),
         updatedIndexes().toArray(),
         List.copyOf(advice),
-        earlier);
+        earlier,
+        shortage);
   }
 
   private IntStream updatedIndexes() {

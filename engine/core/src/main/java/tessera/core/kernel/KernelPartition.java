@@ -62,6 +62,11 @@ record KernelPartition(
   }
 
   @Override
+  public Optional<String> whyFull() {
+    return command.whyFull();
+  }
+
+  @Override
   public int count() {
     return runner.placement.partitions();
   }

@@ -1,5 +1,6 @@
 package tessera.core.kernel;
 
+import tessera.core.job.Shortage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -219,6 +220,11 @@ public final class RoundRunner {
                 new LentData(tables, lendable),
                 threadContexts.size());
     return Optional.ofNullable(lender);
+  }
+
+  /** Once after a round's commits. */
+  Optional<Shortage> shortage() {
+    return kept.shortage(worker);
   }
 
   void countRound() {

@@ -408,6 +408,9 @@ final class RoundStep implements Step {
       lender.ifPresent(own -> own.borrowed().forEach(done -> add(done, total)));
       committedParts.forEach(total::addPart);
       total.replies.putAll(replies);
+      if (command.kernel() == RoundCommand.SERVE) {
+        runner.shortage().ifPresent(total::add);
+      }
       runner.tables.all().forEach(total::addTable);
       if (vote != null && vote.goesOn()) {
         next = new RoundStep(runner, command.after(1), new byte[0], vote.next(total.magnitudes()));

@@ -1,5 +1,6 @@
 package tessera.core.table;
 
+import tessera.core.job.Shortage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -64,6 +65,11 @@ public final class KeptTables {
 
   TableMemory memory() {
     return memory;
+  }
+
+  /** See {@link TableMemory#shortage}. */
+  public Optional<Shortage> shortage(int worker) {
+    return memory.shortage(worker);
   }
 
   long code() {

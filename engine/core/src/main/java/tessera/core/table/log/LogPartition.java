@@ -257,6 +257,7 @@ abstract sealed class LogPartition implements TablePartition
     runs.endRound();
     frozen.clean();
     settle(Math.max(0, frozen.appendedBytes() - logged));
+    memory.room.ifPresent(room -> room.committed(runs.blockBytes() + frozen.log().bytes()));
     committing = false;
     return withinBound;
   }
@@ -321,7 +322,9 @@ abstract sealed class LogPartition implements TablePartition
       dropWrites();
       count(0);
     }
-    if (frozen.size() > 0 && memory.isDueForFlush(frozen.bytes(), hasRuns())) {
+    if (frozen.size() > 0
+        && (memory.isDueForFlush(frozen.bytes(), hasRuns())
+            || runs.awaitRemovals(entries, frozen.size()))) {
       flush();
     }
     if (hasRuns()) {

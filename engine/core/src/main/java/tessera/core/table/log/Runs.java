@@ -39,7 +39,7 @@ final class Runs {
   /** How much more may be merged now. */
   private long creditBytes;
 
-  private volatile long indexBytes;
+  private volatile TableRoom.Use use = TableRoom.Use.NONE;
 
   Runs(TableMemory memory) {
     this.memory = memory;
@@ -62,7 +62,11 @@ final class Runs {
   }
 
   long bytes() {
-    return indexBytes + fetched.bytes();
+    return use.indexBytes() + fetched.bytes();
+  }
+
+  long blockBytes() {
+    return use.blockBytes();
   }
 
   /** All that a checkpoint must hold. Those of one run are in order. */
@@ -257,23 +261,15 @@ final class Runs {
 
   /**
    * Of the runs that are in no merge, takes all if a third of the records are dead. Otherwise takes
-   * as many of the newest as are worth it.
+   * as many of the newest as are worth it. It leaves out the oldest of those if room is short.
    */
   private void beginMerge(long entries, int end) {
-    long records = 0;
-    for (Run run : complete) {
-      records += run.records();
-    }
-    int first = growing.isEmpty() && records > entries + entries / 2 ? 0 : end;
-    long bytes = 0;
-    for (int each = end - 1; each >= 0; each--) {
-      Run run = complete.get(each);
-      if (!growing.isEmpty() && run.lastAge <= growing.getLast().lastAge) {
-        break;
-      }
-      bytes += run.blockBytes();
-      if (GROWTH * run.blockBytes() <= bytes) {
-        first = Math.min(first, each);
+    int first =
+        isDueForFullMerge(entries) ? 0 : worthMerging(end, Long.MAX_VALUE);
+    if (end - first >= 2) {
+      long room = memory.mergeableBytes();
+      if (bytesOf(complete.subList(first, end)) > room) {
+        first = worthMerging(end, room);
       }
     }
     if (end - first >= 2) {
@@ -284,6 +280,41 @@ final class Runs {
               complete.get(first).firstAge,
               complete.get(end - 1).lastAge));
     }
+  }
+
+  private boolean isDueForFullMerge(long entries) {
+    return growing.isEmpty() && records() > entries + entries / 2;
+  }
+
+  /** Whether a merge would free much room, if only it had the removals among so many recent keys. */
+  boolean awaitRemovals(long entries, long recentKeys) {
+    return use.blockBytes() > memory.pieceBytes()
+        && isDueForFullMerge(entries)
+        && 2 * recentKeys >= records() - entries;
+  }
+
+  private long records() {
+    long records = 0;
+    for (Run run : complete) {
+      records += run.records();
+    }
+    return records;
+  }
+
+  /** The oldest of the runs before the end that are worth merging, within so many bytes. */
+  private int worthMerging(int end, long maxBytes) {
+    int first = end;
+    long bytes = 0;
+    for (int each = end - 1; each >= 0; each--) {
+      Run run = complete.get(each);
+      bytes += run.blockBytes();
+      if (bytes > maxBytes || (!growing.isEmpty() && run.lastAge <= growing.getLast().lastAge)) {
+        break;
+      } else if (GROWTH * run.blockBytes() <= bytes) {
+        first = each;
+      }
+    }
+    return first;
   }
 
   private void mergePiece(Run merged) {
@@ -329,6 +360,16 @@ final class Runs {
   }
 
   private void measure() {
-    indexBytes = all().mapToLong(Run::indexBytes).sum();
+    long unmerged = 0;
+    for (Run merged : growing) {
+      unmerged += Math.max(0, bytesOf(inputsOf(merged)) - merged.blockBytes());
+    }
+    TableRoom.Use before = use;
+    use = new TableRoom.Use(all().mapToLong(Run::indexBytes).sum(), bytesOf(complete), unmerged);
+    memory.room.ifPresent(room -> room.replace(before, use));
+  }
+
+  private static long bytesOf(List<Run> runs) {
+    return runs.stream().mapToLong(Run::blockBytes).sum();
   }
 }

@@ -1,5 +1,6 @@
 package tessera.core.table.log;
 
+import tessera.core.job.Shortage;
 import java.util.function.IntConsumer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,6 +41,9 @@ public final class TableMemory {
   private final AtomicLong mapSizes = new AtomicLong();
   private final AtomicLong mapSquares = new AtomicLong();
 
+  /** A batch job cannot do with less than it needs, so it goes on until it fails. */
+  final Optional<TableRoom> room;
+
   private final Optional<RunFiles> runFiles;
   private final AtomicInteger spilledPartitions = new AtomicInteger();
   private volatile long limitBytes = Long.MAX_VALUE / 2;
@@ -51,6 +55,7 @@ public final class TableMemory {
     this.files = files;
     this.serves = serves;
     runFiles = files.map(RunFiles::new);
+    room = files.filter(_ -> serves).map(TableRoom::new);
   }
 
   /** An epoch begins, in which the worker has this heap and so many partitions of each table. */
@@ -110,6 +115,16 @@ public final class TableMemory {
   /** A round that writes more to a spilled partition is committed as a run of its own. */
   long largeRoundBytes() {
     return serves ? shareBytes() : shareBytes() / LEAST_RUN_FRACTION;
+  }
+
+  /** Once after a round's commits: whether the tables are near the end of their room. */
+  public Optional<Shortage> shortage(int worker) {
+    return room.flatMap(each -> each.shortage(worker, limitBytes));
+  }
+
+  /** The most that a merge which begins now may write. */
+  long mergeableBytes() {
+    return room.map(each -> each.mergeableBytes(limitBytes)).orElse(Long.MAX_VALUE);
   }
 
   boolean serves() {
