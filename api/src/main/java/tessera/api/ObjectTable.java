@@ -23,8 +23,10 @@ public record ObjectTable<K, V>(
     /** The key's value, if it has one. */
     Optional<V> get(K key);
 
-    /** Fetches keys with one request to each owner, so that reading them does not wait. Those of
-     * this worker that have spilled to its disk are read together. */
+    /**
+     * Fetches keys with one request to each owner, so that reading them does not wait. Those of
+     * this worker that have spilled to its disk are read together.
+     */
     void prefetch(Collection<K> keys);
 
     /** Sends an update, which is merged into the key's value by the next round. */

@@ -1,7 +1,7 @@
 package tessera.api;
 
-import java.util.Optional;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A kernel's handle on its partition and the rest of the job. It and its views may be used only on

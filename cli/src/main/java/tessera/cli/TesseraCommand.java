@@ -1,6 +1,5 @@
 package tessera.cli;
 
-import tessera.cli.operate.FrontierCommand;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -18,6 +17,7 @@ import tessera.cli.operate.AcceptRecordsCommand;
 import tessera.cli.operate.BackupCommand;
 import tessera.cli.operate.CancelCommand;
 import tessera.cli.operate.DrainCommand;
+import tessera.cli.operate.FrontierCommand;
 import tessera.cli.operate.GraphCommand;
 import tessera.cli.operate.LogsCommand;
 import tessera.cli.operate.ProfileCommand;

@@ -18,6 +18,7 @@ import crawlercommons.urlfrontier.Urlfrontier.LogLevelParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueDelayParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import crawlercommons.urlfrontier.Urlfrontier.Stats;
+import crawlercommons.urlfrontier.Urlfrontier.StringList;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
 import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
@@ -96,6 +97,65 @@ class FrontierIT {
       all.addAll(held);
       assertThat(all.stream().sorted().toList()).isEqualTo(urls.stream().sorted().toList());
     }
+  }
+
+  @Test
+  void exportHasEachUrlOnceWithItsStateAndLeavesNothingElse() throws Exception {
+    try (TestCluster cluster = new TestCluster(work, 3, 1)) {
+      cluster.start("run", "frontier", "--port", port, "--detach").succeeds();
+      cluster.start("frontier", "export", "frontier", "--output=crawl/urls").succeeds();
+      assertThat(valuesIn(cluster, "url")).isEmpty();
+      ManagedChannel channel = connect(InsecureChannelCredentials.create());
+      List<String> urls =
+          IntStream.range(0, 600).mapToObj(i -> "http://host" + i % 6 + "/" + i).toList();
+      put(channel, urls.stream().map(FrontierIT::discovered).toList());
+      List<String> leased = lease(channel, 2).stream().sorted().toList();
+      assertThat(leased).hasSize(12);
+      URLItem.Builder dated = finished(leased.get(1)).toBuilder();
+      dated.getKnownBuilder().setRefetchableFromDate(4_000_000_000L);
+      dated
+          .getKnownBuilder()
+          .getInfoBuilder()
+          .putMetadata("depth", StringList.newBuilder().addValues("1").addValues("\"\n").build());
+      put(channel, List.of(finished(leased.get(0)), dated.build()));
+      URLFrontierGrpc.newBlockingStub(channel)
+          .deleteQueue(QueueWithinCrawlParams.newBuilder().setKey("host5").build());
+
+      cluster.start("frontier", "export", "frontier", "--output=crawl/urls").exitsWith(2);
+      cluster
+          .start("frontier", "export", "frontier", "--output=crawl/urls", "--overwrite")
+          .succeeds();
+
+      assertThat(Results.names(work.resolve("crawl"))).containsExactly("urls");
+      assertThat(valuesIn(cluster, "url"))
+          .containsExactlyInAnyOrderElementsOf(
+              urls.stream().filter(url -> !url.contains("host5")).map(url -> url + " 1").toList());
+      assertThat(valuesIn(cluster, "state"))
+          .containsExactly("discovered 490", "finished 1", "leased 8", "scheduled 1");
+      assertThat(valuesIn(cluster, "metadata"))
+          .containsExactly("{\"depth\":[\"1\",\"\\\"\\u000a\"]} 1", "{} 499");
+      assertThat(stats(channel).getSize()).isEqualTo(499);
+    }
+  }
+
+  /** The values in one column of the export, each with its count. */
+  private List<String> valuesIn(TestCluster cluster, String column) throws IOException {
+    if (Results.names(work.resolve("crawl/urls")).stream().noneMatch(it -> it.startsWith("part"))) {
+      return Results.lines(work.resolve("crawl/urls"));
+    }
+    cluster
+        .start(
+            "run",
+            "wordcount",
+            "--input=crawl/urls",
+            "--columns=" + column,
+            "--output",
+            column,
+            "--overwrite",
+            "--name",
+            "count-" + column)
+        .succeeds();
+    return Results.lines(work.resolve(column));
   }
 
   @Test

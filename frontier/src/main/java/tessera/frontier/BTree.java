@@ -139,7 +139,9 @@ final class BTree {
     }
   }
 
-  /** Returns the cells that now stand for the node: two if it was split, none if it is as it was. */
+  /**
+   * Returns the cells that now stand for the node: two if it was split, none if it is as it was.
+   */
   private List<Cell> add(RoundWrites round, long id, Entry entry, boolean isLast) {
     Node node = nodes.get(round, id);
     int at = node.floor(entry);

@@ -101,7 +101,9 @@ final class Conversion {
     Progress before = partition.of(progress).get(ownKey).orElse(Progress.at(0));
     Map<Long, List<QueueTransfer>> arrived = new TreeMap<>();
     partition.of(transfers).forEach(arrived::put);
-    if (before.equals(Progress.DONE) && arrived.isEmpty() && partition.of(saved.formerQueues().saved()).size() == 0) {
+    if (before.equals(Progress.DONE)
+        && arrived.isEmpty()
+        && partition.of(saved.formerQueues().saved()).size() == 0) {
       return;
     }
     Pass pass = new Pass(partition);

@@ -26,9 +26,7 @@ public final class Frontier implements Job {
     FrontierTables saved = FrontierTables.declare(tables);
     Optional<PublishedInput> ranks = RankOrder.declare(tables, options);
     Derived<FrontierPartition> held =
-        tables.derived(
-            "partition",
-            partition -> new FrontierPartition(saved, ranks, partition));
+        tables.derived("partition", partition -> new FrontierPartition(saved, ranks, partition));
     tables.service(
         SERVICE,
         Envelope.CODEC,

@@ -37,7 +37,8 @@ final class FrontierPartition {
    *
    * @param recoveries how many of its objects have saved this
    */
-  record Roots(Nodes.Saved nodes, Queues.Saved queues, QueueScheduler.Saved clock, long recoveries) {
+  record Roots(
+      Nodes.Saved nodes, Queues.Saved queues, QueueScheduler.Saved clock, long recoveries) {
     static final Roots INITIAL =
         new Roots(Nodes.Saved.INITIAL, Queues.Saved.INITIAL, QueueScheduler.Saved.INITIAL, 0);
   }
@@ -97,7 +98,8 @@ final class FrontierPartition {
       savedNodes = nodes.saved();
       round
           .roots()
-          .replace(ownKey, new Roots(savedNodes, queues.saved(), queueScheduler.saved(), recoveries));
+          .replace(
+              ownKey, new Roots(savedNodes, queues.saved(), queueScheduler.saved(), recoveries));
     }
     round.flush();
   }
@@ -180,7 +182,9 @@ final class FrontierPartition {
       case Command.Put put -> putAll(round, put);
       case Command.Lease lease ->
           settings.active()
-              ? ifRoom(new LeaseBatch(round, queues, queueScheduler, leases, order, lease, shareBytes)::make)
+              ? ifRoom(
+                  new LeaseBatch(round, queues, queueScheduler, leases, order, lease, shareBytes)
+                      ::make)
               : new Answer.Leased(List.of(), 0, false, 0);
       case Command.Delivered(long token, long termMillis) ->
           new Answer.Done(leases.shorten(round, token, termMillis));
@@ -240,7 +244,12 @@ final class FrontierPartition {
         cause = whyFull.map(why -> "the frontier is full, and takes no new URLs: " + why);
       } else if (put(round, item, asked.today()) == Outcome.REFUSED) {
         refused.add(at);
-        cause = cause.or(() -> Optional.of(item.url().text() + " has had too many completions within a day to remember their ids"));
+        cause =
+            cause.or(
+                () ->
+                    Optional.of(
+                        item.url().text()
+                            + " has had too many completions within a day to remember their ids"));
       }
     }
     return deferred.isEmpty() && refused.isEmpty()
@@ -322,7 +331,10 @@ final class FrontierPartition {
         return queues.find(round, name).map(queue -> delete(round, queue)).orElse(0L);
       }
       case Change.DeleteAs(QueueName spelt) -> {
-        return queues.find(round, spelt.asHost()).map(queue -> deleteAs(round, queue, spelt)).orElse(0L);
+        return queues
+            .find(round, spelt.asHost())
+            .map(queue -> deleteAs(round, queue, spelt))
+            .orElse(0L);
       }
       case Change.DeleteCrawl(String crawl) -> {
         return queues.crawl(crawl).map(all -> delete(round, all)).orElse(0L);

@@ -43,7 +43,14 @@ final class LeaseBatch {
   /** The size of the URL that did not fit, once one has not. */
   private int leftOutBytes;
 
-  LeaseBatch(RoundWrites round, Queues queues, QueueScheduler queueScheduler, Leases leases, RankOrder order, Lease asked, long shareBytes) {
+  LeaseBatch(
+      RoundWrites round,
+      Queues queues,
+      QueueScheduler queueScheduler,
+      Leases leases,
+      RankOrder order,
+      Lease asked,
+      long shareBytes) {
     this.queues = queues;
     this.queueScheduler = queueScheduler;
     this.leases = leases;
@@ -79,9 +86,9 @@ final class LeaseBatch {
   }
 
   /**
-   * While an answer was late, its queues may have rested and given URLs to another. A renewal
-   * would then reach its crawler within that other answer's delay. After a recovery it is not
-   * known which came last.
+   * While an answer was late, its queues may have rested and given URLs to another. A renewal would
+   * then reach its crawler within that other answer's delay. After a recovery it is not known which
+   * came last.
    */
   private void takeBackWhatWouldBreakADelay() {
     OptionalLong own = OptionalLong.of(asked.token());
@@ -91,7 +98,8 @@ final class LeaseBatch {
         queue.lastToken = own;
       } else {
         queue.contested = queue.lastToken.isPresent();
-        leases.takeBack(round, held, (ended, date) -> FrontierPartition.reschedule(round, queues, ended, date));
+        leases.takeBack(
+            round, held, (ended, date) -> FrontierPartition.reschedule(round, queues, ended, date));
       }
     }
   }
@@ -99,7 +107,10 @@ final class LeaseBatch {
   /** Returns whether a queue that could give may have been left out. */
   private boolean takeInTurns() {
     List<Crawl> crawls =
-        wanted.crawl().map(name -> queues.crawl(name).stream()).orElseGet(queues.crawls()::stream)
+        wanted
+            .crawl()
+            .map(name -> queues.crawl(name).stream())
+            .orElseGet(queues.crawls()::stream)
             .filter(crawl -> queueScheduler.hasTurns(round, crawl))
             .toList();
     boolean more = false;
@@ -122,7 +133,10 @@ final class LeaseBatch {
         return false;
       }
       prefetch(
-          next.stream().filter(this::canGive).limit(Math.max(0, asked.queues() - servedQueues)).toList());
+          next.stream()
+              .filter(this::canGive)
+              .limit(Math.max(0, asked.queues() - servedQueues))
+              .toList());
       for (Queue queue : next) {
         if (!canGive(queue)) {
           passed++;

@@ -47,7 +47,8 @@ final class QueueQueries {
             : listed.countUpTo(round, new Entry(Math.min(asked.today(), Crawl.INACTIVE - 1), -1));
     long from = Math.clamp(asked.skip(), 0, total);
     int count = Math.clamp(total - from, 0, Math.max(0, asked.take()));
-    List<Entry> page = count == 0 ? List.of() : listed.range(round, listed.select(round, from), count);
+    List<Entry> page =
+        count == 0 ? List.of() : listed.range(round, listed.select(round, from), count);
     return new Answer.Keys(
         queues.withNumbers(round, page.stream().map(Entry::id).toList()).stream()
             .map(queue -> queue.name.key())

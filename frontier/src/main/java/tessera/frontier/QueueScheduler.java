@@ -206,7 +206,8 @@ final class QueueScheduler {
     List<Integer> next(RoundWrites round, int most) {
       List<Deque<Entry>> heads = new ArrayList<>();
       for (int at = 0; at < unseen.size(); at++) {
-        heads.add(new ArrayDeque<>(crawl.at(Crawl.PLACES.get(at)).range(round, unseen.get(at), most)));
+        heads.add(
+            new ArrayDeque<>(crawl.at(Crawl.PLACES.get(at)).range(round, unseen.get(at), most)));
       }
       List<Integer> numbers = new ArrayList<>();
       while (numbers.size() < most) {

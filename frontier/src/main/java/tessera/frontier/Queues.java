@@ -381,7 +381,8 @@ final class Queues {
       if (doomed.isEmpty()) {
         return;
       }
-      List<Integer> numbers = doomed.range(round, Entry.LEAST, SWEPT_TOGETHER).stream().map(Entry::id).toList();
+      List<Integer> numbers =
+          doomed.range(round, Entry.LEAST, SWEPT_TOGETHER).stream().map(Entry::id).toList();
       for (Iterator<Queue> next = withNumbers(round, numbers).iterator();
           next.hasNext() && left > 0; ) {
         Queue queue = next.next();

@@ -52,7 +52,8 @@ final class RankOrder {
 
   static Optional<PublishedInput> declare(Tables tables, Options options) {
     // Hands out the best-ranked pages first; the gain to a crawl was not measured. Off because it
-    // needs a published table, and reads each new URL of a queue in use once more. Turn it on if the
+    // needs a published table, and reads each new URL of a queue in use once more. Turn it on if
+    // the
     // crawl cannot fetch all that it finds. See journal/decisions/published-tables.md.
     options.describe("--order-by", "A published table of ranks, by which URLs are ordered.");
     return options
@@ -162,7 +163,8 @@ final class RankOrder {
         candidates.get(i).ranked.add(round, rank, candidates.get(i).position);
       }
     } catch (PublishedInput.Unavailable _) {
-      candidates.forEach(each -> each.ranked.examined = Math.min(each.ranked.examined, each.position));
+      candidates.forEach(
+          each -> each.ranked.examined = Math.min(each.ranked.examined, each.position));
       failedVersion = table.version();
       failedNanos = round.nanos();
       table = null;

@@ -3,7 +3,8 @@
  *
  * <p>A queue and all that belongs to it live in one partition. A command of the {@link
  * tessera.frontier.protocol} goes to that {@code FrontierPartition}, which keeps an object for each
- * crawl, each live lease and each queue in use. All else stays in the tables, and so may be on disk.
+ * crawl, each live lease and each queue in use. All else stays in the tables, and so may be on
+ * disk.
  *
  * <ul>
  *   <li>What is saved: {@code FrontierTables}, written through one {@code RoundWrites}'s {@code

@@ -1,6 +1,5 @@
 package tessera.cli.bundled;
 
-import tessera.frontier.FrontierExport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +10,7 @@ import tessera.api.Job;
 import tessera.core.spi.JobLoader;
 import tessera.core.spi.JobLoader.Needs;
 import tessera.frontier.Frontier;
+import tessera.frontier.FrontierExport;
 import tessera.frontier.grpc.FrontierSidecar;
 import tessera.graph.formula.Iterate;
 import tessera.graph.saved.Import;

@@ -1,6 +1,5 @@
 package tessera.cli.operate;
 
-import tessera.server.WorkerMemory;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -29,6 +28,7 @@ import tessera.frontier.Frontier;
 import tessera.frontier.FrontierExport;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Request;
+import tessera.server.WorkerMemory;
 
 /** {@code tessera frontier}. */
 @Command(

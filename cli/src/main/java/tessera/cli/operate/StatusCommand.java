@@ -1,9 +1,9 @@
 package tessera.cli.operate;
 
-import java.util.ArrayList;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

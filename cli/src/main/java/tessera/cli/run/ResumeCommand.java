@@ -57,7 +57,9 @@ public final class ResumeCommand implements Action {
     }
   }
 
-  /** Shows the progress of a job that another command has started, and throws unless it succeeds. */
+  /**
+   * Shows the progress of a job that another command has started, and throws unless it succeeds.
+   */
   public static void follow(ClusterDirectory directory, ProtocolClient client, String job) {
     JobFollower.followNamed(directory, client, client.specification(job), new EventsFile());
   }

@@ -1,6 +1,5 @@
 package tessera.cli.status;
 
-import tessera.protocol.Event;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
@@ -10,6 +9,7 @@ import java.util.stream.Stream;
 import tessera.cli.command.Json;
 import tessera.cli.command.Numbers;
 import tessera.protocol.Activity;
+import tessera.protocol.Event;
 import tessera.protocol.Status;
 
 /** A cluster's status for people. */
@@ -47,8 +47,14 @@ public final class StatusText {
     for (Status.Job job : status.jobs()) {
       for (Status.EventCount events : job.events()) {
         if (events.last().kind().equals("round") && !job.state().stopped()) {
-          events.last().get(Event.FULL).ifPresent(why -> warnings.add(job.name() + " is full: " + why));
-          events.last().get(Event.NEARLY_FULL).ifPresent(why -> warnings.add(job.name() + " is nearly full: " + why));
+          events
+              .last()
+              .get(Event.FULL)
+              .ifPresent(why -> warnings.add(job.name() + " is full: " + why));
+          events
+              .last()
+              .get(Event.NEARLY_FULL)
+              .ifPresent(why -> warnings.add(job.name() + " is nearly full: " + why));
         }
       }
     }

@@ -16,7 +16,8 @@ public sealed interface Answer {
    * @param refused the positions of others that fail
    * @param cause why some of those do
    */
-  record Deferred(List<Integer> items, List<Integer> refused, String cause, long began) implements Answer {}
+  record Deferred(List<Integer> items, List<Integer> refused, String cause, long began)
+      implements Answer {}
 
   /**
    * The change was not made, because the partition has forgotten what was changed since it began.

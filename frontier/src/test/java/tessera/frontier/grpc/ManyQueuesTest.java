@@ -109,7 +109,8 @@ class ManyQueuesTest {
     List<Long> dates = new Random(1).longs(5000, 2, today).distinct().boxed().toList();
     run(
         new Command.Put(
-            dates.stream().map(date -> item("http://h/" + date, Optional.of(date))).toList(), today));
+            dates.stream().map(date -> item("http://h/" + date, Optional.of(date))).toList(),
+            today));
     frontier.recover();
 
     assertThat(lease(1, 10_000))
@@ -175,7 +176,8 @@ class ManyQueuesTest {
     List<String> due = new ArrayList<>();
     for (Host host : model.values()) {
       long delay = host.delay < 0 ? defaultDelay : host.delay;
-      if (host.blockedUntil <= today && host.servedAt.filter(at -> at + delay > seconds).isEmpty()) {
+      if (host.blockedUntil <= today
+          && host.servedAt.filter(at -> at + delay > seconds).isEmpty()) {
         for (Map.Entry<String, Long> url : host.dates.entrySet()) {
           if (url.getValue() > 0 && url.getValue() <= today) {
             due.add(url.getKey());
@@ -220,7 +222,8 @@ class ManyQueuesTest {
     for (Answer.Keys page = null; page == null || !page.keys().isEmpty(); ) {
       int take = 1 + random.nextInt(500);
       page =
-          (Answer.Keys) run(new Command.ListQueues("crawl", inactiveToo, listed.size(), take, today));
+          (Answer.Keys)
+              run(new Command.ListQueues("crawl", inactiveToo, listed.size(), take, today));
       assertThat(page.total()).isEqualTo(due.size());
       listed.addAll(page.keys());
     }

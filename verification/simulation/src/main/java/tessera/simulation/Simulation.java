@@ -1,6 +1,5 @@
 package tessera.simulation;
 
-import tessera.simulation.workload.FrontierWorkload;
 import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
@@ -26,6 +25,7 @@ import tessera.simulation.invariant.SlowWorkerIsLeftOut;
 import tessera.simulation.workload.BackupOperator;
 import tessera.simulation.workload.ComparedWorkload;
 import tessera.simulation.workload.CountersWorkload;
+import tessera.simulation.workload.FrontierWorkload;
 import tessera.simulation.workload.InstrumentedWorkload;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.workload.LendingWorkload;

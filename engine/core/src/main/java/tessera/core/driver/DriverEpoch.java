@@ -1,6 +1,5 @@
 package tessera.core.driver;
 
-import tessera.core.job.Shortage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -55,6 +54,7 @@ import tessera.protocol.Frames;
 import tessera.protocol.Placement;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.Shortage;
 import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 
@@ -326,7 +326,13 @@ public final class DriverEpoch {
     latest =
         new Results(
             EventFields.ofRound(
-                job, plan.members(), last, expectedRounds, nanos / (1 + report.earlier().size()), step, report),
+                job,
+                plan.members(),
+                last,
+                expectedRounds,
+                nanos / (1 + report.earlier().size()),
+                step,
+                report),
             replies,
             latest.hasRows || wroteRows,
             expectedRounds > 0 && last.round() == expectedRounds && output.isPresent(),

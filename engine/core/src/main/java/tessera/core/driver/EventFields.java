@@ -1,7 +1,5 @@
 package tessera.core.driver;
 
-import tessera.protocol.Member;
-import tessera.protocol.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,7 +17,9 @@ import tessera.core.job.RoundReport;
 import tessera.core.kernel.RoundResults;
 import tessera.core.step.InputTable;
 import tessera.protocol.EpochMessage.Report;
+import tessera.protocol.Event;
 import tessera.protocol.Event.Field;
+import tessera.protocol.Member;
 
 /** The fields of the events that report an epoch's steps. */
 public final class EventFields {
@@ -75,7 +75,10 @@ public final class EventFields {
     if (expectedRounds > 0) {
       add.accept(Field.of("expected_rounds", expectedRounds));
     }
-    report.shortage().map(it -> Field.of(it.isFull() ? Event.FULL : Event.NEARLY_FULL, it.describe(members))).ifPresent(add);
+    report
+        .shortage()
+        .map(it -> Field.of(it.isFull() ? Event.FULL : Event.NEARLY_FULL, it.describe(members)))
+        .ifPresent(add);
     // The others are from second runs and borrowers in this very pass.
     long kept =
         outcome.keptParts().values().stream()

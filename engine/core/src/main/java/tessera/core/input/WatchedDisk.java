@@ -1,10 +1,10 @@
 package tessera.core.input;
 
-import java.util.function.IntConsumer;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import tessera.core.spi.LocalDisk;
 import tessera.core.task.Ticks;
 

@@ -60,7 +60,15 @@ public record RoundCommand(
   /** A round of serving has no kernel, so its argument can carry this. */
   public RoundCommand whileFull(String cause) {
     return new RoundCommand(
-        round, numbered, kernel, cause.getBytes(StandardCharsets.UTF_8), shared, partPrefix, partSuffix, writingRound, repeat);
+        round,
+        numbered,
+        kernel,
+        cause.getBytes(StandardCharsets.UTF_8),
+        shared,
+        partPrefix,
+        partSuffix,
+        writingRound,
+        repeat);
   }
 
   /** See {@link tessera.api.Partition#whyFull}. */

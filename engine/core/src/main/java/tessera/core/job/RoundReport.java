@@ -1,8 +1,9 @@
 package tessera.core.job;
 
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import tessera.protocol.Shortage;
 
 /**
  * The result of a round.

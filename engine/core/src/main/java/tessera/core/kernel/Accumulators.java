@@ -1,12 +1,11 @@
 package tessera.core.kernel;
 
-import tessera.core.job.Shortage;
-import java.util.Optional;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -22,6 +21,7 @@ import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.primitive.Merger;
 import tessera.protocol.Reply;
+import tessera.protocol.Shortage;
 import tessera.protocol.WireException;
 
 /**

@@ -1,6 +1,5 @@
 package tessera.core.kernel;
 
-import tessera.core.job.Shortage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -48,6 +47,7 @@ import tessera.core.table.access.ThreadContext;
 import tessera.core.table.partition.Segment;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
+import tessera.protocol.Shortage;
 
 /** A worker's share of a job's tables, and the rounds that change them, for one epoch. */
 public final class RoundRunner {

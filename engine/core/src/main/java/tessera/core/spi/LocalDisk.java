@@ -1,9 +1,9 @@
 package tessera.core.spi;
 
-import java.util.function.IntConsumer;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 
 /** Temporary files on this machine's own disk. Nothing is synced. Safe for concurrent use. */
 public interface LocalDisk {

@@ -1,6 +1,5 @@
 package tessera.core.table;
 
-import tessera.core.job.Shortage;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import java.util.function.Supplier;
 import tessera.core.input.LocalFiles;
 import tessera.core.table.log.TableMemory;
 import tessera.core.table.partition.TablePartition;
+import tessera.protocol.Shortage;
 
 /**
  * The partitions of a job's tables that a worker carries from one epoch to the next, so that it

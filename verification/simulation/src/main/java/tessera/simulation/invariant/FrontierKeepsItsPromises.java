@@ -50,7 +50,9 @@ public final class FrontierKeepsItsPromises extends Invariant {
   public void checkLease(String url, long today) {
     long date = dates.getOrDefault(url, Completion.NEVER);
     if (!doubtful.contains(url) && (date == Completion.NEVER || date > today || !leased.add(url))) {
-      broken("%s was handed out at %d; its date is %s, and %s are leased", url, today, dates.get(url), leased);
+      broken(
+          "%s was handed out at %d; its date is %s, and %s are leased",
+          url, today, dates.get(url), leased);
     }
   }
 

@@ -242,7 +242,8 @@ public final class FrontierWorkload implements Workload {
             listed.addAll(page.urls());
             if (!page.finished()) {
               next.put(
-                  partition, new Command.ListUrls(asked.search().from(page.next()), 0, asked.take()));
+                  partition,
+                  new Command.ListUrls(asked.search().from(page.next()), 0, asked.take()));
             }
           },
           () -> readPages(next, listed, then));
@@ -266,7 +267,8 @@ public final class FrontierWorkload implements Workload {
       List<Integer> asked = List.copyOf(commands.keySet());
       List<byte[]> requests = new ArrayList<>();
       commands.forEach(
-          (to, command) -> requests.add(Envelope.CODEC.encode(Envelope.of(to, partitions, command))));
+          (to, command) ->
+              requests.add(Envelope.CODEC.encode(Envelope.of(to, partitions, command))));
       boolean isQuery = commands.values().stream().allMatch(Command::isQuery);
       client.ask(
           new Request.Call(

@@ -1,6 +1,5 @@
 package tessera.core.table.access;
 
-import java.util.TreeMap;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.table.EncodedTable;
@@ -63,8 +63,10 @@ public final class ObjectReads<K, V> implements TableAccess {
     return Objects.requireNonNull(cache.get(encoded)).map(value -> decode(value, 0, value.length));
   }
 
-  /** Afterwards all of these keys that others own are at hand, even if earlier ones had to make
-   * room. Of its own that are on the disk, as many are as fit. */
+  /**
+   * Afterwards all of these keys that others own are at hand, even if earlier ones had to make
+   * room. Of its own that are on the disk, as many are as fit.
+   */
   public void prefetch(Collection<K> keys) {
     if (bytes > maxBytes) {
       clearCache();

@@ -26,9 +26,9 @@ import tessera.protocol.WireException;
  * </pre>
  *
  * <p>In memory there are no runs, and the map has every entry. Once spilled, the map has only
- * recent writes, and becomes a new run when {@link TableMemory} says so. A round
- * with more writes than its share sorts them on the disk, and commits them as one run. Either way a
- * commit merges each key's writes into its whole old value, so reads never merge.
+ * recent writes, and becomes a new run when {@link TableMemory} says so. A round with more writes
+ * than its share sorts them on the disk, and commits them as one run. Either way a commit merges
+ * each key's writes into its whole old value, so reads never merge.
  *
  * <p>Reading a run may wait for another worker. So commits and restores, beside which nothing else
  * uses the partition, do not hold its monitor.

@@ -1,7 +1,7 @@
 package tessera.core.table.log;
 
-import java.util.Arrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -264,8 +264,7 @@ final class Runs {
    * as many of the newest as are worth it. It leaves out the oldest of those if room is short.
    */
   private void beginMerge(long entries, int end) {
-    int first =
-        isDueForFullMerge(entries) ? 0 : worthMerging(end, Long.MAX_VALUE);
+    int first = isDueForFullMerge(entries) ? 0 : worthMerging(end, Long.MAX_VALUE);
     if (end - first >= 2) {
       long room = memory.mergeableBytes();
       if (bytesOf(complete.subList(first, end)) > room) {
@@ -286,7 +285,9 @@ final class Runs {
     return growing.isEmpty() && records() > entries + entries / 2;
   }
 
-  /** Whether a merge would free much room, if only it had the removals among so many recent keys. */
+  /**
+   * Whether a merge would free much room, if only it had the removals among so many recent keys.
+   */
   boolean awaitRemovals(long entries, long recentKeys) {
     return use.blockBytes() > memory.pieceBytes()
         && isDueForFullMerge(entries)

@@ -1,11 +1,11 @@
 package tessera.core.table.log;
 
-import tessera.core.job.Shortage;
-import java.util.function.IntConsumer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
 import tessera.core.input.LocalFiles;
+import tessera.protocol.Shortage;
 
 /**
  * How much of one worker's heap a job's hashed tables take together, and the sizes that follow from

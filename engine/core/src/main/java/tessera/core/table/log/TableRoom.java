@@ -3,7 +3,7 @@ package tessera.core.table.log;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import tessera.core.input.LocalFiles;
-import tessera.core.job.Shortage;
+import tessera.protocol.Shortage;
 
 /**
  * How much further one worker's tables can grow by spilling. Two things end that: the runs' indexes
@@ -51,10 +51,13 @@ final class TableRoom {
     double blocksPerIndexByte = (double) blockBytes.get() / Math.max(1, indexBytes.get());
     long byMemory = (long) (blocksPerIndexByte * (limitBytes - indexBytes.get()));
     // Small merges go on whatever the indexes take, since each run has some of its own.
-    return Math.min(Math.max(byMemory, limitBytes), files.freeBytes() / COPIES) - unmergedBytes.get();
+    return Math.min(Math.max(byMemory, limitBytes), files.freeBytes() / COPIES)
+        - unmergedBytes.get();
   }
 
-  /** After a round's commits. Deleting frees room only by merges, so that of the largest is kept. */
+  /**
+   * After a round's commits. Deleting frees room only by merges, so that of the largest is kept.
+   */
   Optional<Shortage> shortage(int worker, long limitBytes) {
     long needed = SLACK_BYTES + COPIES * largestBytes.getAndSet(0);
     long left = files.freeBytes() - needed;

@@ -1,7 +1,7 @@
-package tessera.core.job;
+package tessera.protocol;
 
-import tessera.protocol.Member;
 import java.util.List;
+
 /**
  * A worker is running out of room for a serving job's tables.
  *
