@@ -32,6 +32,7 @@ import tessera.graph.load.FirstPass;
 import tessera.graph.load.GraphFiles;
 import tessera.graph.load.RowSource;
 import tessera.graph.load.RowStage;
+import tessera.graph.ranges.Shares;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowOutput;
 import tessera.graph.rows.RowWriter;
@@ -169,8 +170,12 @@ final class NamedRows {
       Map<String, Long> counts = new TreeMap<>(names.recorded.ruleCounts().byName());
       counts.put("bad_records", names.recorded.badRecords());
       if (saved.blocks().isEmpty()) {
-        return new Scanned(
-            List.of(translated()), new byte[0], counts, stages.speeds(names.stage()));
+        RowStage rows = translated();
+        List<double[]> speeds =
+            Stream.of(names.stage(), names.numbering.buckets(), rows.stage())
+                .map(stages::speeds)
+                .toList();
+        return new Scanned(List.of(rows), new byte[0], counts, Shares.recent(speeds));
       }
       Scanned old = renumbered(stages).scan(stages);
       return new Scanned(withTranslated(old.rows()), old.recorded(), counts, old.speeds());

@@ -1,6 +1,7 @@
 package tessera.graph.ranges;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 import tessera.protocol.Placement;
 
@@ -23,6 +24,24 @@ public final class Shares {
   private static final int HEAP_BYTES_PER_EDGE = 12;
 
   private Shares() {}
+
+  /**
+   * The geometric mean of the speeds in the last two of some stages that were timed. A shared host
+   * is slow for minutes at a time, so later stages foretell more, but one short stage is noisy.
+   */
+  public static double[] recent(List<double[]> byStage) {
+    List<double[]> last =
+        byStage.reversed().stream()
+            .filter(speeds -> Arrays.stream(speeds).anyMatch(each -> each != 1))
+            .limit(2)
+            .toList();
+    if (last.size() < 2) {
+      return last.isEmpty() ? byStage.getLast() : last.getFirst();
+    }
+    return IntStream.range(0, last.getFirst().length)
+        .mapToDouble(worker -> Math.sqrt(last.getFirst()[worker] * last.getLast()[worker]))
+        .toArray();
+  }
 
   /** Measured speeds, where 1 is the median, without the differences that may be chance. */
   public static double[] trusted(double[] speeds) {

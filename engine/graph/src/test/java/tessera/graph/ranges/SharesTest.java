@@ -3,6 +3,7 @@ package tessera.graph.ranges;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tessera.protocol.Placement;
 
@@ -17,6 +18,18 @@ class SharesTest {
   void mixedMachinesCountByTheirSpeedsUpToTheUpperQuartile() {
     assertThat(Shares.trusted(new double[] {0.5, 0.6, 0.75, 0.9, 1, 1.3, 1.6, 2}))
         .containsExactly(0.5, 0.6, 0.75, 0.9, 1, 1.3, 1.3, 1.3);
+  }
+
+  @Test
+  void speedIsThatOfTheLastTwoStagesThatWereTimed() {
+    double[] untimed = {1, 1, 1};
+    double[] first = {0.3, 1, 1};
+    double[] second = {1, 1, 0.8};
+    double[] third = {1, 0.25, 0.8};
+
+    assertThat(Shares.recent(List.of(first, second, third))).containsExactly(1, 0.5, 0.8);
+    assertThat(Shares.recent(List.of(first, untimed, untimed))).containsExactly(first);
+    assertThat(Shares.recent(List.of(untimed, untimed))).containsExactly(untimed);
   }
 
   @Test
