@@ -6,7 +6,7 @@
   embeddings.py faiss FILE K                     ten rounds as FAISS does them by default, and then all labels
   embeddings.py cost FILE OUTPUT                 the mean squared distance to the centroids of Tessera's text labels
   embeddings.py route FILE OUTPUT                how many of those labels an index of inner products gives too
-  embeddings.py recall FILE OUTPUT SIMILARITY    the groups of "dedup" against an exact search
+  embeddings.py recall FILE OUTPUT SIMILARITY [QUERIES]   the groups of "dedup" against an exact search, from all vectors or so many
 
 Needs numpy, pyarrow and faiss-cpu. Run it under taskset.
 """
@@ -95,19 +95,21 @@ def route(path, output):
     print(f"routed alike {(index.search(load(path), 1)[1][:, 0] == second_column(output)).mean():.6f}")
 
 
-def recall(path, output, similarity):
+def recall(path, output, similarity, queries=None):
     x, groups = unit(load(path)), second_column(output)
     index = faiss.IndexFlatIP(x.shape[1])
     index.add(x)
+    asked = np.random.default_rng(1).permutation(len(x))[:queries and int(queries)]
     # A little below the threshold, so that rounding in floats cannot make a right pair look wrong.
-    ends, cosines, others = index.range_search(x, float(similarity) - 1e-5)
-    ones = np.repeat(np.arange(len(x)), np.diff(ends.astype(np.int64)))
-    pairs = (ones < others) & (cosines >= float(similarity))
-    least = np.arange(len(x))
-    while (least[ones] != least[others]).any():
-        np.minimum.at(least, ones, least[others])
-    wrong = len(set(zip(groups, least))) - len(set(groups))
-    print(f"pairs {pairs.sum()} found {(groups[ones[pairs]] == groups[others[pairs]]).mean():.4f} wrongly joined {wrong}")
+    ends, cosines, others = index.range_search(x[asked], float(similarity) - 1e-5)
+    ones = np.repeat(asked, np.diff(ends.astype(np.int64)))
+    pairs = (ones != others) & (cosines >= float(similarity))
+    print(f"ordered pairs {pairs.sum()} found {(groups[ones[pairs]] == groups[others[pairs]]).mean():.4f}")
+    if not queries:
+        least = np.arange(len(x))
+        while (least[ones] != least[others]).any():
+            np.minimum.at(least, ones, least[others])
+        print("wrongly joined", len(set(zip(groups, least))) - len(set(groups)))
 
 
 def cost(path, output):
