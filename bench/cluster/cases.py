@@ -19,7 +19,7 @@ ROWS = [*URLS, "--rows"]
 CRAWL = {"crawl": ["--compression", "zstd"], "rows": ROWS, "import": ROWS, "nextnight": [*ROWS, "--refetched", "0.03"]}
 # The workloads whose answer must be that of another. Digest reads a URL as the number in it.
 SAME_ANSWER = {"zstd": "web", "urls": "web", "urlshuffle": "web", "rows": "crawl"}
-WORKLOADS = (*WEB, *CRAWL, "sites", "rmat", "hubs", "kmeans", "ledger", "empty", "six")
+WORKLOADS = (*WEB, *CRAWL, "sites", "rmat", "hubs", "kmeans", "products", "ledger", "empty", "six")
 
 # What is done to the victim, and at which point of the job.
 FAULTS = {
@@ -57,11 +57,13 @@ class Case:
         self.machine, self.workload, self.fault = machine, words[1], words[4]
         self.on_leader = self.fault == "controller" or (self.fault or "").startswith("leader-")
         self.parquet, self.ids = ".parquet" in text, "text" if "urls" in (WEB | CRAWL | {"sites": ROWS}).get(self.workload, []) else "numbers"
-        each = (dict.fromkeys(WEB | CRAWL, 67) | {"sites": 1094, "warm": 4, "kmeans": 1.5}).get(self.workload)
+        each = (dict.fromkeys(WEB | CRAWL, 67) | {"sites": 1094, "warm": 4, "kmeans": 1.5, "products": 56.25}).get(self.workload)
         self.size = words[2] or (f"{int(each * len(machine.workers))}M" if each else "500M")
-        self.partitions = ["--partitions", str(int(words[3]) * len(machine.workers))] if words[3] else []
+        self.count = int(self.size[:-1]) * {"K": 1000, "M": 1000000}[self.size[-1]]
+        self.partition_count = int(words[3] or (8 if self.workload == "products" else 0)) * len(machine.workers)
+        self.partitions = ["--partitions", str(self.partition_count)] if self.partition_count else []
         self.store = ["--store", f"{machine.store}/store"] if ".store" in text else []
-        self.checkpoint_every = "0" if self.workload == "unsaved" else "5"
+        self.checkpoint_every = {"unsaved": "0", "products": "1"}.get(self.workload, "5")
         self.deadline = int(words[5] or (400 if self.workload == "six" else 200))
         self.table, self.number = table, number
         self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
@@ -77,6 +79,8 @@ class Case:
 
     def generator(self):
         """The arguments of "tessera generate", if the case reads files."""
+        if self.workload == "products":
+            return [self.count, self.machine.seed]  # Those of WriteProducts.
         if self.workload == "kmeans":
             return ["vectors", "--count", self.size, "--dimensions", "128", "--seed", self.machine.seed]
         if self.workload in WEB:
@@ -94,6 +98,8 @@ class Case:
         rmat = f"generated:rmat?links={self.size}&seed={self.machine.seed}"
         if self.workload == "empty":
             return ["--jar", KIT / "rig.jar", "EmptyRounds", "--rounds", "200", "--checkpoint-every", "0"]
+        # Ten rounds train and ten assign, so round 15 is halfway through the labels.
+        part_size = -(-self.count // (10 * self.partition_count or 1))
         return (dict.fromkeys((*WEB, "crawl"), ["pagerank", "--input", self.input]) | {
             "rows": ["pagerank", "--input", self.input, "--ids", "text", "--rows"],
             "sites": ["pagerank", "--input", self.input, "--ids", "text", "--rows"],
@@ -106,9 +112,17 @@ class Case:
             "rmat": ["pagerank", "--input", rmat],
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
+            "products": ["kmeans", "--input", self.input, "--k", "65536", "--sample", "16M", "--probes", "16", "--distances",
+                         "--part-size", str(part_size)],
             "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
         })[self.workload] + ["--output", self.output, "--checkpoint-every", self.checkpoint_every, *self.partitions, *self.store,
                              *(["--output-format", "parquet"] if self.parquet else [])]
+
+    def checker(self):
+        """The arguments of the job that sums up the output in its last note."""
+        if self.workload == "products":
+            return ["CheckLabels", "--input", self.output, "--count", self.count, "--seed", self.machine.seed]
+        return ["DigestJob", "--input", self.output, *(["--parquet", self.ids] if self.parquet else [])]
 
     def six_jobs(self):
         """The arguments of each job of "six": three ledgers, and three PageRanks on 4M links a worker."""

@@ -199,11 +199,12 @@ class Head:
 
     def check(self, case):
         """Compares with a known answer. Where there is none, the first run's becomes the answer."""
-        job = ["--jar", KIT / "rig.jar", "DigestJob", "--input", case.output, "--checkpoint-every", 0,
-               *(["--parquet", case.ids] if case.parquet else [])]
+        job = ["--jar", KIT / "rig.jar", *case.checker(), "--checkpoint-every", 0]
         notes = summary.values(self.run_job(f"{case.name}-digest", job, case.deadline), "note", "message")
         if not notes:
             return "answer=UNCHECKED"
+        if notes[-1].endswith("unsound"):
+            return f"{notes[-1]} answer=WRONG"
         # The sum's last digits depend on the order of adding; the hash covers every bit.
         exact = " ".join(word for word in notes[-1].split() if not word.startswith("sum="))
         if case.answer not in self.answers:

@@ -21,6 +21,8 @@ def command(machine, case, part):
     if machine.stores:
         # A writer keeps to few DataNodes. With adjacent parts, those alone would serve a lost worker's share again.
         part = part % each * len(machine.workers) + part // each
+    if case.workload == "products":
+        return machine.java("-Xmx1g", "WriteProducts", *case.generator(), case.input, part, each * len(machine.workers))
     # URL files hold fewer lines, so that they are about as large as the compressed files of numbers.
     files = ["--files", str((128 if case.workload == "sites" and each > 1 else 32) // each)] if case.ids == "text" else []
     return [machine.tessera, "generate", *case.generator(), *files, "--output", case.input,

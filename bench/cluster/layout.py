@@ -127,4 +127,5 @@ class Machine:
         return [self.home / "hdfs/hdfs", command, self.home / "hdfs", f"{self.head}:8020", *map(str, arguments)]
 
     def java(self, *arguments):
-        return [Path(os.environ["JAVA_HOME"], "bin/java"), "-cp", f"{KIT}/rig.jar:{self.package}/lib/*", *map(str, arguments)]
+        parquet = self.package / "lib/optional/parquet-format-structures.jar"
+        return [Path(os.environ["JAVA_HOME"], "bin/java"), "-cp", f"{KIT}/rig.jar:{self.package}/lib/*:{parquet}", *map(str, arguments)]

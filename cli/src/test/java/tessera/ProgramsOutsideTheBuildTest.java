@@ -2,6 +2,7 @@ package tessera;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -28,6 +29,10 @@ class ProgramsOutsideTheBuildTest {
   /** It is a module of the build. */
   private static final Path JMH = Path.of("../bench/jmh");
 
+  /** The rig writes Parquet with it. */
+  private static final Path PARQUET =
+      Path.of("../engine/formats/target/optional/parquet-format-structures.jar");
+
   static List<Path> folders() throws IOException {
     try (Stream<Path> bench = Files.walk(Path.of("../bench"));
         Stream<Path> faults = Files.walk(Path.of("../verification/faults"))) {
@@ -43,7 +48,7 @@ class ProgramsOutsideTheBuildTest {
   @ParameterizedTest(name = "{0}")
   @MethodSource("folders")
   void theProgramsInAFolderCompile(Path folder, @TempDir Path classes) throws IOException {
-    String classPath = System.getProperty("java.class.path");
+    String classPath = System.getProperty("java.class.path") + File.pathSeparator + PARQUET;
     List<String> arguments =
         new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", classes.toString()));
     try (Stream<Path> files = Files.list(folder)) {
