@@ -18,7 +18,8 @@ final class Centroids {
 
   private final Centroid[] rows;
   private @Nullable DistanceBounds bounds;
-  private @Nullable Groups groups;
+  private final SharedWork grouping = new SharedWork();
+  private volatile @Nullable Groups groups;
 
   Centroids(List<double[]> rows) {
     this(rows.stream().map(Centroid::of));
@@ -63,11 +64,15 @@ final class Centroids {
   }
 
   /** Likewise. */
-  synchronized Groups groups() {
-    if (groups == null) {
-      groups = Groups.of(this);
+  Groups groups() {
+    Groups known = groups;
+    if (known == null) {
+      // Every kernel that helps gets an equal one, but only one may keep its filters.
+      Groups built = Groups.of(this, grouping);
+      known = grouping.once("groups", () -> built);
+      groups = known;
     }
-    return groups;
+    return known;
   }
 
   /** Some of the centroids, in the format of a file. */

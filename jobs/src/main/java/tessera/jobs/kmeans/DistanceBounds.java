@@ -3,7 +3,6 @@ package tessera.jobs.kmeans;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +19,7 @@ final class DistanceBounds {
   final List<List<Stripe>> groups = new ArrayList<>();
 
   private final List<Stripe> stripes = new ArrayList<>();
-  private final AtomicInteger nextToBuild = new AtomicInteger();
+  private final SharedWork building = new SharedWork();
 
   /** Up to {@link Simd#COLUMNS} centroids. Each form of them is built on first use. */
   final class Stripe {
@@ -76,9 +75,7 @@ final class DistanceBounds {
    * Kernels that start together share this work, where their searches would wait for each other.
    */
   void helpToBuildShorts() {
-    for (int at; (at = nextToBuild.getAndIncrement()) < stripes.size(); ) {
-      stripes.get(at).shorts();
-    }
+    var _ = building.each("shorts", stripes.size(), at -> stripes.get(at).shorts());
   }
 
   /** Stores a centroid less the centre, and returns the squared length of that, roughly. */

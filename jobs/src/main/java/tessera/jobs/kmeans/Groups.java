@@ -8,45 +8,71 @@ import java.util.stream.Stream;
 /**
  * The upper level of a two-level search, as in an inverted file: k centroids, clustered into about
  * √k groups. Each worker builds it from the centroids alone, in a fixed order, so all have the
- * same.
+ * same. Its kernels share that work.
  */
 record Groups(Centroids centres, DistanceBounds members) {
   private static final int ITERATIONS = 3;
+
+  /** How many centroids a kernel takes at a time. */
+  private static final int PIECE = 2048;
 
   /** At most; empty groups are dropped. */
   static int countFor(int clusters) {
     return (int) Math.ceil(Math.sqrt(clusters));
   }
 
-  static Groups of(Centroids centroids) {
-    int count = countFor(centroids.count());
-    Centroids centres =
-        new Centroids(
-            IntStream.range(0, count)
-                .mapToObj(group -> centroids.get((int) ((long) group * centroids.count() / count)))
-                .toList());
-    double[] middle = mean(IntStream.range(0, centroids.count()).toArray(), centroids);
+  static Groups of(Centroids centroids, SharedWork work) {
+    Centroids centres = work.once("seeds", () -> seeds(centroids));
+    double[] middle =
+        work.once("middle", () -> mean(IntStream.range(0, centroids.count()).toArray(), centroids));
     List<int[]> members = List.of();
     for (int iteration = 0; iteration < ITERATIONS; iteration++) {
-      members = membersOf(centres, centroids);
-      centres =
-          new Centroids(members.stream().map(group -> centre(group, centroids, middle)).toList());
+      Centroids before = centres;
+      List<int[]> nearest =
+          work.each(
+              "search " + iteration,
+              Math.ceilDiv(centroids.count(), PIECE),
+              piece -> nearest(before, centroids, piece * PIECE));
+      List<int[]> groups = work.once("members " + iteration, () -> membersOf(before, nearest));
+      List<double[]> moved =
+          work.each(
+              "means " + iteration,
+              groups.size(),
+              group -> centre(groups.get(group), centroids, middle));
+      centres = work.once("centres " + iteration, () -> new Centroids(moved));
+      members = groups;
     }
     return new Groups(centres, new DistanceBounds(centroids, members));
   }
 
-  private static List<int[]> membersOf(Centroids centres, Centroids centroids) {
-    List<IntStream.Builder> groups =
-        Stream.generate(IntStream::builder).limit(centres.count()).toList();
+  private static Centroids seeds(Centroids centroids) {
+    int count = countFor(centroids.count());
+    return new Centroids(
+        IntStream.range(0, count)
+            .mapToObj(group -> centroids.row((int) ((long) group * centroids.count() / count))));
+  }
+
+  /** The groups of one piece of the centroids. */
+  private static int[] nearest(Centroids centres, Centroids centroids, int first) {
+    int[] groups = new int[Math.min(PIECE, centroids.count() - first)];
     Nearest search =
-        new Nearest(
-            centres,
-            Nearest.EXACT,
-            found -> groups.get(found.nearest()).accept((int) found.number));
-    for (int index = 0; index < centroids.count(); index++) {
-      search.add(index, centroids.row(index).floats(), 0);
+        new Nearest(centres, Nearest.EXACT, found -> groups[(int) found.number] = found.nearest());
+    for (int at = 0; at < groups.length; at++) {
+      search.add(at, centroids.row(first + at).floats(), 0);
     }
     search.flush();
+    return groups;
+  }
+
+  private static List<int[]> membersOf(Centroids centres, List<int[]> nearest) {
+    List<IntStream.Builder> groups =
+        Stream.generate(IntStream::builder).limit(centres.count()).toList();
+    int index = 0;
+    for (int[] piece : nearest) {
+      for (int group : piece) {
+        groups.get(group).accept(index++);
+      }
+    }
     return groups.stream()
         .map(group -> group.build().toArray())
         .filter(group -> group.length > 0)
