@@ -24,10 +24,13 @@ final class Chunk {
           + BYTES_PER_EDGE
           + BYTES_PER_WEIGHT;
 
+  /** So much of a chunk is the text of its names, if those are usual URLs. */
+  private static final int SIXTEENTHS_OF_NAMES = 9;
+
   static final int ROW_BLOCK_SIZE = 1 << 14;
 
   private final NameTable names;
-  private final KeySorter sorter = new KeySorter();
+  private final NameSorter sorter;
   private final boolean weighted;
   private long seed;
 
@@ -59,7 +62,8 @@ final class Chunk {
   private final int[] menuStarts = new int[TextEdges.MENUS + 1];
 
   Chunk(int expectedBytes, boolean weighted) {
-    names = new NameTable(expectedBytes);
+    names = new NameTable(expectedBytes / 16 * SIXTEENTHS_OF_NAMES);
+    sorter = new NameSorter(expectedBytes / 16);
     this.weighted = weighted;
   }
 
@@ -101,13 +105,10 @@ final class Chunk {
    */
   void writeKeys(boolean areKeys, KeySorter.Visitor run) {
     byte[] text = names.text();
-    sorter.begin(text, names.size());
-    listKeys(areKeys);
     if (positions.length < names.size()) {
       positions = new int[names.size() + names.size() / 8];
     }
-    sorter.sort(
-        seed,
+    var numbering =
         new KeySorter.Visitor() {
           private int position;
 
@@ -116,7 +117,12 @@ final class Chunk {
             positions[NameTable.numberAt(text, end)] = position++;
             run.visit(start, end, shared);
           }
-        });
+        };
+    if (areKeys) {
+      sorter.sortKeys(names, seed, numbering);
+    } else {
+      sorter.sortNames(names, seed, numbering);
+    }
   }
 
   /** After {@link #writeKeys}, and before {@link #writeRows}: where the name of a number is. */
@@ -235,16 +241,6 @@ final class Chunk {
     if (targets.length < starts[rows] + more) {
       targets = Arrays.copyOf(targets, 2 * starts[rows] + more);
       weights = Arrays.copyOf(weights, weighted ? targets.length : 0);
-    }
-  }
-
-  private void listKeys(boolean areKeys) {
-    byte[] text = names.text();
-    SortKeys keys = new SortKeys();
-    for (int name = 0, start = NameTable.firstStart(); name < names.size(); name++) {
-      int end = start + NameTable.lengthAt(text, start);
-      sorter.add(areKeys ? start : keys.toKeyInPlace(text, start, end), end);
-      start = NameTable.nextStart(end);
     }
   }
 

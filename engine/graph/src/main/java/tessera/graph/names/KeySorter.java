@@ -20,9 +20,6 @@ final class KeySorter {
 
   private static final int DIGIT_BYTES = 7;
 
-  /** The first digits of so many keys are read together, soon after the keys were written. */
-  private static final int FRESH_KEYS = 128;
-
   /**
    * Keys that are in no order among themselves.
    *
@@ -39,6 +36,9 @@ final class KeySorter {
    */
   private long[] digits = {};
 
+  /** The place of the key that the first digit is of. */
+  private int firstOfDigits;
+
   private int count;
   private byte[] text = {};
   private final RangeSorter inCache = new RangeSorter();
@@ -47,37 +47,63 @@ final class KeySorter {
   void begin(byte[] bytes, int size) {
     if (keys.length < size) {
       keys = new long[size + size / 8];
-      digits = new long[keys.length];
     }
     text = bytes;
     count = 0;
   }
 
   void add(int start, int end) {
-    keys[count++] = (long) start << Integer.SIZE | (end - start);
-    if (count % FRESH_KEYS == 0) {
-      readDigits(count - FRESH_KEYS, count, 0);
-    }
+    keys[count++] = keyOf(start, end);
+  }
+
+  /** Sets a key for {@link #sortGroups}. */
+  void put(int place, long key) {
+    keys[place] = key;
   }
 
   /**
-   * Depth first, but not by recursion: keys of 16 KiB would be thousands of calls deep.
-   *
    * @param seed chooses the pivots, so that no input can have them all be bad
    */
   void sort(long seed, Visitor visitor) {
-    readDigits(count - count % FRESH_KEYS, count, 0);
-    inCache.begin(text);
+    sortGroups(new int[] {count}, new char[1], seed, visitor);
+  }
+
+  /**
+   * The same for keys that are in ascending groups already.
+   *
+   * @param ends the place after each group's last key
+   * @param depths a group's keys share so many bytes
+   */
+  void sortGroups(int[] ends, char[] depths, long seed, Visitor visitor) {
+    inCache.begin(text, visitor);
     SplittableRandom random = new SplittableRandom(seed);
-    Deque<Range> unsorted = new ArrayDeque<>(List.of(new Range(0, count, 0, 0)));
+    for (int group = 0, from = 0; group < ends.length; from = ends[group++]) {
+      if (ends[group] - from > RangeSorter.MAX_KEYS) {
+        sortLarge(from, ends[group], depths[group], random);
+      } else {
+        inCache.add(keys, from, ends[group], depths[group]);
+      }
+    }
+    inCache.flush();
+  }
+
+  /** Depth first, but not by recursion: keys of 16 KiB would be thousands of calls deep. */
+  private void sortLarge(int from, int to, int depth, SplittableRandom random) {
+    digits = digits.length < to - from ? new long[to - from + (to - from) / 8] : digits;
+    firstOfDigits = from;
+    Deque<Range> unsorted = new ArrayDeque<>(List.of(descend(from, to, depth)));
     while (!unsorted.isEmpty()) {
       Range range = unsorted.pop();
       if (range.to - range.from > RangeSorter.MAX_KEYS) {
         divide(range, pivotOf(range, random), unsorted);
       } else if (range.to > range.from) {
-        inCache.sort(keys, range.from, range.to, sharedIn(range), visitor);
+        inCache.add(keys, range.from, range.to, sharedIn(range));
       }
     }
+  }
+
+  static long keyOf(int start, int end) {
+    return (long) start << Integer.SIZE | (end - start);
   }
 
   static int startOf(long key) {
@@ -86,9 +112,9 @@ final class KeySorter {
 
   private long pivotOf(Range range, SplittableRandom random) {
     return DigitSort.median(
-        digits[random.nextInt(range.from, range.to)],
-        digits[random.nextInt(range.from, range.to)],
-        digits[random.nextInt(range.from, range.to)]);
+        digits[random.nextInt(range.from, range.to) - firstOfDigits],
+        digits[random.nextInt(range.from, range.to) - firstOfDigits],
+        digits[random.nextInt(range.from, range.to) - firstOfDigits]);
   }
 
   private void divide(Range range, long pivot, Deque<Range> unsorted) {
@@ -115,11 +141,11 @@ final class KeySorter {
   private int partition(int from, int to, long pivot) {
     int end = from;
     for (int i = from; i < to; i++) {
-      long digit = digits[i];
+      long digit = digits[i - firstOfDigits];
       long key = keys[i];
-      digits[i] = digits[end];
+      digits[i - firstOfDigits] = digits[end - firstOfDigits];
       keys[i] = keys[end];
-      digits[end] = digit;
+      digits[end - firstOfDigits] = digit;
       keys[end] = key;
       end += DigitSort.isBelow(digit, pivot);
     }
@@ -132,9 +158,9 @@ final class KeySorter {
     long all = -1;
     for (int i = from; i < to; i++) {
       int length = Math.min(DIGIT_BYTES, (int) keys[i] - depth);
-      digits[i] = ByteString.prefix(text, startOf(keys[i]) + depth, length) >>> 1 | length;
-      any |= digits[i];
-      all &= digits[i];
+      digits[i - firstOfDigits] = ByteString.prefix(text, startOf(keys[i]) + depth, length) >>> 1 | length;
+      any |= digits[i - firstOfDigits];
+      all &= digits[i - firstOfDigits];
     }
     return any != all;
   }
@@ -144,8 +170,8 @@ final class KeySorter {
     long differing = 0;
     int shortest = DIGIT_BYTES;
     for (int i = range.from; i < range.to; i++) {
-      differing |= digits[i] ^ digits[range.from];
-      shortest = Math.min(shortest, (int) digits[i] & DIGIT_BYTES);
+      differing |= digits[i - firstOfDigits] ^ digits[range.from - firstOfDigits];
+      shortest = Math.min(shortest, (int) digits[i - firstOfDigits] & DIGIT_BYTES);
     }
     return range.depth + Math.min(shortest, (Long.numberOfLeadingZeros(differing) - 1) / Byte.SIZE);
   }

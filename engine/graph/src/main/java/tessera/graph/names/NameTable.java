@@ -20,6 +20,9 @@ final class NameTable {
   /** Beside its bytes, a name takes its length and number, up to four slots, and its sorting. */
   static final int OVERHEAD_BYTES = 56;
 
+  /** With usual names, a quarter to a half of the slots are taken in the end. */
+  private static final int BYTES_PER_SLOT = 32;
+
   private static final int GROUP = 128;
   private static final int FIRST_SLOTS = 1 << 9;
   private static final int FRAME_BYTES = Short.BYTES + Integer.BYTES;
@@ -286,14 +289,16 @@ final class NameTable {
   /** In few steps, since each touches new memory. */
   private void growText() {
     int needed = next + ByteString.PADDING;
-    text =
-        Arrays.copyOf(
-            text, Math.max(needed + needed / 8, (int) Math.min(4L * needed, expectedBytes)));
+    int length = Math.max(expectedBytes, needed + needed / 4);
+    while (length / 4 >= needed + needed / 4) {
+      length /= 4;
+    }
+    text = Arrays.copyOf(text, length);
   }
 
   /** In few steps too, since each hashes all names again. */
   private void growSlots() {
-    int likelyEnough = Integer.highestOneBit(expectedBytes / OVERHEAD_BYTES);
+    int likelyEnough = Integer.highestOneBit(expectedBytes / BYTES_PER_SLOT);
     slots = new int[Math.clamp(likelyEnough, 2 * slots.length, 8 * slots.length)];
     for (int start = firstStart(), end; start < next; start = nextStart(end)) {
       end = start + lengthAt(text, start);

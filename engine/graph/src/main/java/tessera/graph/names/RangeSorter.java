@@ -19,12 +19,16 @@ final class RangeSorter {
   private final long[] digits = new long[MAX_KEYS];
 
   /** By position: what the key shares with the one before, or with all others of its group. */
-  private final char[] shared = new char[MAX_KEYS];
+  private final char[] shared = new char[MAX_KEYS + 1];
 
   /** Unsorted groups of keys, each as its end and then its start. */
   private final int[] stack = new int[MAX_KEYS + 2];
 
   private final DigitSort digitSort = new DigitSort();
+  private final int[] rangeStarts = new int[MAX_KEYS + 1];
+  private int ranges;
+  private int count;
+  private KeySorter.Visitor visitor = (_, _, _) -> {};
   private int height;
   private byte[] text = {};
   private long lastKey;
@@ -33,35 +37,60 @@ final class RangeSorter {
   @SuppressWarnings("UnusedVariable")
   private int touched;
 
-  void begin(byte[] bytes) {
+  void begin(byte[] bytes, KeySorter.Visitor next) {
     text = bytes;
+    visitor = next;
     lastKey = 0;
+    count = 0;
+    ranges = 0;
   }
 
-  /** Visits one or more keys that share so many bytes. */
-  void sort(long[] all, int from, int to, int depth, KeySorter.Visitor visitor) {
-    int count = to - from;
-    System.arraycopy(all, from, keys, 0, count);
-    prefetch(count);
+  /** Takes keys that share so many bytes, and are above all earlier ones. */
+  void add(long[] all, int from, int to, int depth) {
+    if (count + to - from > MAX_KEYS) {
+      flush();
+    }
+    if (to > from) {
+      System.arraycopy(all, from, keys, count, to - from);
+      shared[count + 1] = (char) depth;
+      rangeStarts[ranges++] = count;
+      count += to - from;
+    }
+  }
+
+  /** Visits the keys that it holds. */
+  void flush() {
+    prefetch();
     height = 0;
-    if (count > 1) {
-      shared[1] = (char) depth;
-      sortGroup(0, count);
+    rangeStarts[ranges] = count;
+    for (int range = ranges - 1; range >= 0; range--) {
+      stack[height] = rangeStarts[range + 1];
+      stack[height + 1] = rangeStarts[range];
+      height += (rangeStarts[range] + 1 - rangeStarts[range + 1]) >>> 31 << 1;
     }
     while (height > 0) {
       height -= 2;
       sortGroup(stack[height + 1], stack[height]);
     }
-    int common = Math.min((int) lastKey, (int) keys[0]);
-    shared[0] =
-        (char)
-            ShortStrings.shared(
-                text, KeySorter.startOf(lastKey), text, KeySorter.startOf(keys[0]), common);
-    lastKey = keys[count - 1];
-    visit(count, visitor);
+    joinRanges();
+    visit();
+    count = 0;
+    ranges = 0;
   }
 
-  private void prefetch(int count) {
+  private void joinRanges() {
+    for (int range = 0; range < ranges; range++) {
+      long first = keys[rangeStarts[range]];
+      int common = Math.min((int) lastKey, (int) first);
+      shared[rangeStarts[range]] =
+          (char)
+              ShortStrings.shared(
+                  text, KeySorter.startOf(lastKey), text, KeySorter.startOf(first), common);
+      lastKey = keys[rangeStarts[range + 1] - 1];
+    }
+  }
+
+  private void prefetch() {
     int sum = 0;
     for (int i = 0; i < count; i++) {
       int start = KeySorter.startOf(keys[i]);
@@ -70,7 +99,7 @@ final class RangeSorter {
     touched = sum;
   }
 
-  private void visit(int count, KeySorter.Visitor visitor) {
+  private void visit() {
     for (int i = 0; i < count; i++) {
       int start = KeySorter.startOf(keys[i]);
       visitor.visit(start, start + (int) keys[i], shared[i]);

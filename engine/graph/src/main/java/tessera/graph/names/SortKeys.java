@@ -66,6 +66,11 @@ final class SortKeys {
     return keyStart;
   }
 
+  /** After {@link #toKeyInPlace}: how much of that key stands for the scheme and the host. */
+  int siteBytesInPlace() {
+    return result.length();
+  }
+
   /** Sets the result to a name's key up to its scheme, and returns where the name's host ends. */
   private int toKeyOfSite(byte[] name, int start, int end) {
     int scheme = schemeOf(name, start, end);

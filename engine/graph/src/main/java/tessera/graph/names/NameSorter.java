@@ -1,0 +1,208 @@
+package tessera.graph.names;
+
+import java.util.Arrays;
+import tessera.protocol.encoding.Bytes;
+
+/**
+ * Turns the names of a {@link NameTable} into keys where they lie, and sorts them. One thread uses
+ * an instance many times.
+ *
+ * <p>A key is its <em>site</em>, up to the scheme, and then a path. Names arrive in streaks of one
+ * site, with single ones of other sites among them. So a host is reversed and looked up only once a
+ * streak, the distinct sites are sorted, and a counting sort then leaves only each site's paths.
+ */
+final class NameSorter {
+  /** The sites of so many names are looked up together. */
+  private static final int BATCH = 1024;
+
+  /** A longer site makes no streak. */
+  private static final int STREAK_WORDS = 5;
+
+  private final SortKeys sortKeys = new SortKeys();
+  private final KeySorter sorter = new KeySorter();
+  private final NameTable sites;
+
+  // By a name's number: its key, as the sorter takes it, and its site.
+  private long[] keys = {};
+  private int[] siteOfName = {};
+
+  /** By a site's number: how many names it has, and later where the next of them goes. */
+  private int[] places = {};
+
+  // The sites that a batch must look up. The first is that of the streak which it continues.
+  private final int[] siteStarts = new int[BATCH + 1];
+  private final int[] siteEnds = new int[BATCH + 1];
+  private final int[] siteNumbers = new int[BATCH + 1];
+
+  /** The site of the streak, and that of the last name outside it. */
+  private Head streak = new Head();
+
+  private Head other = new Head();
+
+  /** How the names of one site begin, and how their keys do. */
+  private static final class Head {
+    private final long[] name = new long[STREAK_WORDS];
+    private final long[] masks = new long[STREAK_WORDS];
+
+    /** Of a name's scheme and host. If no name has so much, it matches none. */
+    int nameBytes = Integer.MAX_VALUE;
+
+    int keyStart;
+    int keyBytes;
+
+    /** Its place among the batch's sites. */
+    int index;
+
+    /** Call it before the name is overwritten. */
+    void remember(byte[] text, int start) {
+      for (int word = 0; word < STREAK_WORDS; word++) {
+        name[word] = Bytes.getLong(text, start + Long.BYTES * word);
+      }
+    }
+
+    /** It matches the names that have this site and then a slash. */
+    void found(int start, int siteStart, int siteEnd, boolean hasPath) {
+      int bytes = siteEnd - start;
+      boolean fits = hasPath && siteEnd - siteStart >= Long.BYTES && bytes < 8 * STREAK_WORDS;
+      nameBytes = fits ? bytes : Integer.MAX_VALUE;
+      keyStart = siteStart;
+      keyBytes = siteEnd - siteStart;
+      for (int word = 0; word < STREAK_WORDS; word++) {
+        masks[word] = ByteString.lowBytes(Math.clamp(bytes + 1 - 8 * word, 0, Long.BYTES));
+      }
+    }
+
+    boolean matches(byte[] text, int start, int end) {
+      long differing = 0;
+      for (int word = 0; word < STREAK_WORDS; word++) {
+        differing |= (Bytes.getLong(text, start + Long.BYTES * word) ^ name[word]) & masks[word];
+      }
+      return (differing | (end - start - 1 - nameBytes) >> 31) == 0;
+    }
+
+    /** Turns a name that matches into its key, and returns where that starts. */
+    int toKey(byte[] text, int start) {
+      int to = start + nameBytes - keyBytes;
+      for (int word = 0; word < STREAK_WORDS; word++) {
+        int at = Math.min(Long.BYTES * word, keyBytes - Long.BYTES);
+        Bytes.putLong(text, to + at, Bytes.getLong(text, keyStart + at));
+      }
+      return to;
+    }
+  }
+
+  NameSorter(int expectedBytes) {
+    sites = new NameTable(expectedBytes);
+  }
+
+  /** For a table whose strings are keys already. */
+  void sortKeys(NameTable table, long seed, KeySorter.Visitor visitor) {
+    byte[] text = table.text();
+    sorter.begin(text, table.size());
+    for (int key = 0, start = NameTable.firstStart(); key < table.size(); key++) {
+      int end = start + NameTable.lengthAt(text, start);
+      sorter.add(start, end);
+      start = NameTable.nextStart(end);
+    }
+    sorter.sort(seed, visitor);
+  }
+
+  void sortNames(NameTable names, long seed, KeySorter.Visitor visitor) {
+    int count = names.size();
+    if (keys.length < count) {
+      keys = new long[count + count / 8];
+      siteOfName = new int[keys.length];
+    }
+    byte[] text = names.text();
+    sites.clear(seed);
+    streak = new Head();
+    for (int first = 0, start = NameTable.firstStart(); first < count; first += BATCH) {
+      start = makeKeys(text, start, first, Math.min(count, first + BATCH));
+    }
+    countNames(count);
+    int[] ends = new int[sites.size()];
+    char[] depths = new char[sites.size()];
+    byte[] siteText = sites.text();
+    sortKeys(
+        sites,
+        seed,
+        new KeySorter.Visitor() {
+          private int rank;
+          private int passed;
+
+          @Override
+          public void visit(int start, int end, int shared) {
+            int site = NameTable.numberAt(siteText, end);
+            int own = places[site];
+            places[site] = passed;
+            passed += own;
+            ends[rank] = passed;
+            depths[rank++] = (char) (end - start);
+          }
+        });
+    sorter.begin(text, count);
+    distribute(count);
+    sorter.sortGroups(ends, depths, seed, visitor);
+  }
+
+  /** For the names from one number to another. Returns where the next starts. */
+  private int makeKeys(byte[] text, int firstStart, int from, int to) {
+    boolean continued = streak.nameBytes < Integer.MAX_VALUE;
+    streak.index = 0;
+    siteStarts[0] = streak.keyStart;
+    siteEnds[0] = streak.keyStart + streak.keyBytes;
+    other.nameBytes = Integer.MAX_VALUE;
+    int listed = continued ? 1 : 0;
+    int start = firstStart;
+    for (int name = from; name < to; name++) {
+      int end = start + NameTable.lengthAt(text, start);
+      Head head = streak;
+      int keyStart;
+      if (head.matches(text, start, end)) {
+        keyStart = head.toKey(text, start);
+      } else if (other.matches(text, start, end)) {
+        head = other;
+        other = streak;
+        streak = head;
+        keyStart = head.toKey(text, start);
+      } else {
+        head = other;
+        keyStart = listSite(text, start, end, listed++);
+      }
+      keys[name] = KeySorter.keyOf(keyStart, end);
+      siteOfName[name] = head.index;
+      start = NameTable.nextStart(end);
+    }
+    sites.addAll(text, siteStarts, siteEnds, listed, siteNumbers);
+    for (int name = from; name < to; name++) {
+      siteOfName[name] = siteNumbers[siteOfName[name]];
+    }
+    return start;
+  }
+
+  /** Makes the key of a name outside the streak, and returns where that starts. */
+  private int listSite(byte[] text, int start, int end, int index) {
+    other.remember(text, start);
+    int keyStart = sortKeys.toKeyInPlace(text, start, end);
+    int siteEnd = keyStart + sortKeys.siteBytesInPlace();
+    other.found(start, keyStart, siteEnd, siteEnd < end);
+    other.index = index;
+    siteStarts[index] = keyStart;
+    siteEnds[index] = siteEnd;
+    return keyStart;
+  }
+
+  private void countNames(int count) {
+    places = places.length < sites.size() ? new int[sites.size() + sites.size() / 8] : places;
+    Arrays.fill(places, 0, sites.size(), 0);
+    for (int name = 0; name < count; name++) {
+      places[siteOfName[name]]++;
+    }
+  }
+
+  private void distribute(int count) {
+    for (int name = 0; name < count; name++) {
+      sorter.put(places[siteOfName[name]]++, keys[name]);
+    }
+  }
+}
