@@ -3,9 +3,9 @@ package tessera.formats.edges;
 import java.util.Arrays;
 import tessera.api.BadRecordException;
 import tessera.api.Output;
+import tessera.formats.records.ByteMasks;
 import tessera.formats.records.LineParser;
 import tessera.formats.records.OutputLimits;
-import tessera.protocol.encoding.Bytes;
 
 /**
  * Turns plain lines of text ids straight into edges, at a third of the cost of records. A line is
@@ -14,9 +14,8 @@ import tessera.protocol.encoding.Bytes;
  * bad records.
  */
 final class PlainTextLines implements LineParser {
-  private static final long HIGH_BITS = 0x8080808080808080L;
   private static final int BYTE_ORDER_MARK_BYTES = 3;
-  private static final int STRIDE = Long.SIZE;
+  private static final int STRIDE = ByteMasks.STRIDE;
 
   /** While menus are skipped, the text is scanned only so far ahead. */
   private static final int LOOKAHEAD_BYTES = 8 * STRIDE;
@@ -43,10 +42,8 @@ final class PlainTextLines implements LineParser {
   private int scanned;
 
   private int limit;
+  private final ByteMasks blanks = new ByteMasks();
   private final Menus menus = new Menus();
-
-  /** Zero if the scanned text is all ASCII. */
-  private long highBits;
 
   /**
    * @param rows whether a line may have any number of targets, and not just one
@@ -78,10 +75,10 @@ final class PlainTextLines implements LineParser {
     this.limit = limit;
     scanned = start;
     found = 0;
-    highBits = 0;
+    blanks.findBlanks(text, start, limit);
     int unparsed = start;
     for (int line = start, first = 0, last; line < limit; first = last + 1, line = ends[last] + 1) {
-      Menus.Menu menu = skipsMenus() ? menus.of(text, line, end(text, first)) : null;
+      Menus.Menu menu = skipsMenus() ? menus.of(text, line, end(first)) : null;
       int repeated = menu == null ? 0 : skip(menu, text, first);
       last = lastFieldIfPlain(text, line, first, repeated);
       // A file's first line may be a header that was not announced.
@@ -89,7 +86,7 @@ final class PlainTextLines implements LineParser {
           || base + line <= BYTE_ORDER_MARK_BYTES
           || headers.mayBe(text, line, ends[first], ends[Math.min(first + 1, last)], ends[last])) {
         last = first;
-        while (text[end(text, last)] != '\n') {
+        while (text[end(last)] != '\n') {
           last++;
         }
         continue;
@@ -132,9 +129,9 @@ final class PlainTextLines implements LineParser {
   }
 
   /** One of the {@link #ends}. The one before it must not be the last line's newline. */
-  private int end(byte[] text, int index) {
+  private int end(int index) {
     while (index == found) {
-      findEnds(text, skipsMenus() ? Math.min(limit, scanned + LOOKAHEAD_BYTES) : limit);
+      findEnds(skipsMenus() ? Math.min(limit, scanned + LOOKAHEAD_BYTES) : limit);
     }
     return ends[index];
   }
@@ -149,36 +146,15 @@ final class PlainTextLines implements LineParser {
    * As simdjson does, it writes two places for every stride, and keeps as many as there are. A loop
    * over each id would mispredict its end. It may go on past the limit.
    */
-  private void findEnds(byte[] text, int until) {
-    int at = scanned;
+  private void findEnds(int until) {
+    int at = scanned & -Long.BYTES;
     int next = found;
-    for (; at < until; at += STRIDE) {
+    for (long unseen = -1L << (scanned - at); at < until; at += STRIDE, unseen = -1) {
       reserveEnds(next + STRIDE);
-      next = addEnds(blanksOfStride(text, at), at, next);
+      next = addEnds(blanks.from(at) & unseen, at, next);
     }
     scanned = at;
     found = next;
-  }
-
-  /** A bit for each byte that is a space or below, and perhaps for a {@code !} just after one. */
-  private long blanksOfStride(byte[] text, int at) {
-    long any = 0;
-    long blanks = 0;
-    for (int i = 0; i < STRIDE / Long.BYTES; i++) {
-      long word = Bytes.getLong(text, at + Long.BYTES * i);
-      any |= word;
-      blanks = (blanks >>> 1) | ((word - 0x2121212121212121L) & ~word & HIGH_BITS);
-    }
-    highBits |= any & HIGH_BITS;
-    // Transposes the 8 by 8 bits (Hacker's Delight, 7-3).
-    blanks = swapBits(blanks, 7, 0x00aa00aa00aa00aaL);
-    blanks = swapBits(blanks, 14, 0x0000cccc0000ccccL);
-    return swapBits(blanks, 28, 0x00000000f0f0f0f0L);
-  }
-
-  private static long swapBits(long bits, int distance, long mask) {
-    long differing = (bits ^ (bits >>> distance)) & mask;
-    return bits ^ differing ^ (differing << distance);
   }
 
   private int addEnds(long blanks, int at, int found) {
@@ -195,16 +171,17 @@ final class PlainTextLines implements LineParser {
   /** The index in {@link #ends} of the line's newline, or -1 if the line is not plain. */
   private int lastFieldIfPlain(byte[] text, int line, int first, int repeated) {
     int last = first + repeated;
-    int end = end(text, last);
+    int end = end(last);
     while (separates[text[end] & 0xff] && begins[text[end + 1] & 0xff]) {
-      end = end(text, ++last);
+      end = end(++last);
     }
     boolean plain = begins[text[line] & 0xff] && text[end] == '\n' && (rows || last == first + 1);
-    if (highBits != 0 || end - line > TextEdges.LONGEST_ID_BYTES) {
+    boolean ascii = !plain || blanks.isAscii(line, end);
+    if (!ascii || end - line > TextEdges.LONGEST_ID_BYTES) {
       for (int field = first, start = line; plain && field <= last; start = ends[field++] + 1) {
         plain =
             ends[field] - start <= TextEdges.LONGEST_ID_BYTES
-                && (highBits == 0 || canBeWritten(text, start, ends[field]));
+                && (ascii || canBeWritten(text, start, ends[field]));
       }
     }
     return plain ? last : -1;

@@ -95,11 +95,6 @@ final class ByteString {
     return ~(-1L << 4 * count << 4 * count);
   }
 
-  /** The highest bit of each of eight bytes, side by side. */
-  static long highBits(long word) {
-    return ((word & 0x8080808080808080L) * 0x0002040810204081L) >>> 56;
-  }
-
   static long foldedProduct(long one, long other) {
     return one * other ^ Math.unsignedMultiplyHigh(one, other);
   }

@@ -158,7 +158,8 @@ final class KeySorter {
     long all = -1;
     for (int i = from; i < to; i++) {
       int length = Math.min(DIGIT_BYTES, (int) keys[i] - depth);
-      digits[i - firstOfDigits] = ByteString.prefix(text, startOf(keys[i]) + depth, length) >>> 1 | length;
+      digits[i - firstOfDigits] =
+          ByteString.prefix(text, startOf(keys[i]) + depth, length) >>> 1 | length;
       any |= digits[i - firstOfDigits];
       all &= digits[i - firstOfDigits];
     }

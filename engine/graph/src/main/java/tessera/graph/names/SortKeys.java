@@ -167,7 +167,7 @@ final class SortKeys {
   /** A bit for each of eight bytes. The two characters differ only in their lowest bit. */
   private static long dotsAndSlashes(byte[] text, int at) {
     long others = (Bytes.getLong(text, at) | ONES) ^ (ONES * END_OF_HOST);
-    return ByteString.highBits((others - ONES) & ~others);
+    return (((others - ONES) & ~others & (ONES << 7)) * 0x0002040810204081L) >>> 56;
   }
 
   /** Writes the labels that were last found, and overwrites some padding after them. */

@@ -105,14 +105,48 @@ final class Vocabulary {
     return list.length == 0;
   }
 
-  /** The code of some padded bytes, or 0. It has no branch, so its cache misses overlap. */
-  int codeOf(byte[] text, int start, int length) {
-    int capped = Math.min(length, MAX_WORD_BYTES + 1);
-    long low = lowOf(text, start, capped);
-    long high = highOf(text, start, capped);
-    int code = slots[slotOf(low, high)];
-    long differing = (words[2 * code] ^ low) | (words[2 * code + 1] ^ high);
-    return code & ~(int) ((differing | -differing) >> 63);
+  /**
+   * Writes the code of each piece of a padded text, or 0. The loops are short and have no branch,
+   * so their cache misses overlap.
+   *
+   * @param bounds where the first piece starts, and then where each ends
+   * @param lows is overwritten, as is {@code highs}
+   */
+  void find(byte[] text, int[] bounds, int count, int[] codes, long[] lows, long[] highs) {
+    load(text, bounds, count, lows, highs);
+    hash(lows, highs, count, codes);
+    readSlots(count, codes);
+    verify(lows, highs, count, codes);
+  }
+
+  private static void load(byte[] text, int[] bounds, int count, long[] lows, long[] highs) {
+    for (int i = 0; i < count; i++) {
+      int length = Math.min(bounds[i + 1] - bounds[i], MAX_WORD_BYTES + 1);
+      lows[i] = lowOf(text, bounds[i], length);
+      highs[i] = highOf(text, bounds[i], length);
+    }
+  }
+
+  private static void hash(long[] lows, long[] highs, int count, int[] into) {
+    for (int i = 0; i < count; i++) {
+      into[i] = slotOf(lows[i], highs[i]);
+    }
+  }
+
+  private void readSlots(int count, int[] codes) {
+    char[] table = slots;
+    for (int i = 0; i < count; i++) {
+      codes[i] = table[codes[i] & (table.length - 1)];
+    }
+  }
+
+  private void verify(long[] lows, long[] highs, int count, int[] codes) {
+    long[] all = words;
+    for (int i = 0; i < count; i++) {
+      int code = codes[i];
+      long differing = (all[2 * code] ^ lows[i]) | (all[2 * code + 1] ^ highs[i]);
+      codes[i] = code & -(Long.numberOfLeadingZeros(differing) >>> 6);
+    }
   }
 
   /** Writes a code's word and overwrites some padding after it. Returns its end. */
@@ -132,8 +166,8 @@ final class Vocabulary {
         | (long) length << LENGTH_SHIFT;
   }
 
-  private int slotOf(long low, long high) {
+  private static int slotOf(long low, long high) {
     long hash = (low + high * 0xd1b54a32d192ed03L) * 0x9e3779b97f4a7c15L;
-    return (int) (hash >>> (Long.SIZE - SLOT_BITS)) & (slots.length - 1);
+    return (int) (hash >>> (Long.SIZE - SLOT_BITS));
   }
 }

@@ -1,5 +1,6 @@
 package tessera.graph.names;
 
+import tessera.formats.records.ByteMasks;
 import tessera.formats.records.ShortStrings;
 import tessera.internal.ByteSink;
 import tessera.protocol.encoding.Bytes;
@@ -20,8 +21,7 @@ import tessera.protocol.encoding.Bytes;
  * Each pass is a loop over the whole text, with hardly a branch that depends on it.
  */
 final class WordCoder {
-  private static final int STRIDE = Long.SIZE;
-  private static final long ONES = 0x0101010101010101L;
+  private static final int STRIDE = ByteMasks.STRIDE;
   private static final int MAX_GAP = 255;
 
   /** A gap of up to so many bytes is copied without a branch. */
@@ -35,12 +35,16 @@ final class WordCoder {
   final ByteSink literals = new ByteSink(0);
 
   private final Vocabulary vocabulary;
+  private final ByteMasks punctuation = new ByteMasks();
 
   /** Where the first piece starts, and then where each ends. */
   private int[] bounds = {};
 
   /** Of each piece. */
   private int[] found = {};
+
+  private long[] lows = {};
+  private long[] highs = {};
 
   // Of each gap.
   private int[] gapStarts = {};
@@ -63,7 +67,7 @@ final class WordCoder {
     int coded = 0;
     if (!vocabulary.isEmpty()) {
       int pieces = cut(text, length, marks);
-      lookUp(text, pieces);
+      vocabulary.find(text, bounds, pieces, found, lows, highs);
       int count = writeCodes(pieces);
       writeGaps(text, count);
       coded = gapStarts[count];
@@ -110,27 +114,18 @@ final class WordCoder {
     if (bounds.length < length + 2 * STRIDE) {
       bounds = new int[length + length / 2 + 2 * STRIDE];
       found = new int[bounds.length];
+      lows = new long[bounds.length];
+      highs = new long[bounds.length];
       gapStarts = new int[bounds.length];
       gapEnds = new int[bounds.length];
     }
+    punctuation.findPunctuation(text, length);
     int next = 1;
     for (int at = 0; at < length; at += STRIDE) {
-      long ends = separatorsOfStride(text, at) | marks[at / STRIDE];
+      long ends = punctuation.from(at) | marks[at / STRIDE];
       next = addBounds(ends & (-1L >>> Math.max(0, at + STRIDE - length)), at + 1, next);
     }
     return next - 1;
-  }
-
-  private static long separatorsOfStride(byte[] text, int at) {
-    long all = 0;
-    for (int i = 0; i < STRIDE; i += Long.BYTES) {
-      long word = Bytes.getLong(text, at + i);
-      long low = word & (ONES * 0x7f);
-      long digit = (low + ONES * (0x80 - '0')) & ~(low + ONES * (0x7f - '9'));
-      long letter = (word << 1) & ((low ^ (ONES * '_')) + ONES * 0x7f);
-      all |= ByteString.highBits(~(digit | letter | word)) << i;
-    }
-    return all;
   }
 
   private int addBounds(long ends, int offset, int first) {
@@ -143,15 +138,6 @@ final class WordCoder {
       into[next++] = offset + Long.numberOfTrailingZeros(rest);
     }
     return first + Long.bitCount(ends);
-  }
-
-  private void lookUp(byte[] text, int pieces) {
-    int[] ends = bounds;
-    int[] into = found;
-    Vocabulary words = vocabulary;
-    for (int piece = 0; piece < pieces; piece++) {
-      into[piece] = words.codeOf(text, ends[piece], ends[piece + 1] - ends[piece]);
-    }
   }
 
   /**
