@@ -117,7 +117,7 @@ class AmbiguousTextTest {
         "before,after,old_title,new_title~b,c,Home,Start"
       })
   void redirectsDoNotLeadToAColumnOfSomethingElse(String table) {
-    tester.file("links", "a b\n").file("moved.csv", table.replace('~', '\n'));
+    tester.file("links", "a/ b\n").file("moved.csv", table.replace('~', '\n'));
 
     assertThatThrownBy(() -> rank("links --ids text --redirects moved.csv"))
         .hasMessageContaining("moved.csv");
@@ -140,11 +140,11 @@ class AmbiguousTextTest {
     String[] ids = line.split(" ", 2);
     tester.file("links", "a " + ids[0] + "\n").file("moved", line + "\n");
 
-    assertThat(rank("links --ids text --redirects moved").byKey()).containsOnlyKeys("a", ids[1]);
+    assertThat(rank("links --ids text --no-header --redirects moved").byKey()).containsOnlyKeys("a", ids[1]);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"links", "links --rows", "links.csv --no-header"})
+  @ValueSource(strings = {"links --no-header", "links --rows --no-header", "links.csv --no-header"})
   void finalCtrlZIsNoPartOfTheLastId(String input) {
     tester.file("links", "a b\nb a\032").file("links.csv", "a,b\r\nb,a\r\n\032\032");
 
@@ -152,7 +152,7 @@ class AmbiguousTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"links", "links --rows", "links.csv --no-header"})
+  @ValueSource(strings = {"links --no-header", "links --rows --no-header", "links.csv --no-header"})
   void textThatEndsInZerosIsRefused(String input) {
     tester.file("links", "a b\nb a\0\0\0").file("links.csv", "a,b\nb,a\0");
 
@@ -160,7 +160,7 @@ class AmbiguousTextTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"links", "links --rows"})
+  @ValueSource(strings = {"links --no-header", "links --rows --no-header"})
   void joinedFilesMayEachStartWithAByteOrderMark(String input) {
     tester.file("links", "a b\n\ufeffb a\n\ufeff# comment\na b\n");
 
@@ -171,7 +171,7 @@ class AmbiguousTextTest {
   void firstRedirectMayLeadFromASourceToATarget() {
     tester.file("links", "a Source_code\n").file("moved", "Source_code Target_code\n");
 
-    assertThat(rank("links --ids text --redirects moved").byKey()).containsKey("Target_code");
+    assertThat(rank("links --ids text --no-header --redirects moved").byKey()).containsKey("Target_code");
   }
 
   @Test
@@ -350,7 +350,7 @@ class AmbiguousTextTest {
 
     assertThatThrownBy(() -> rank("links --ids text --columns 0,1"))
         .hasMessageContaining("--separator space");
-    assertThat(rank("links --ids text --columns 0,1 --separator space").byKey())
+    assertThat(rank("links --ids text --no-header --columns 0,1 --separator space").byKey())
         .containsOnlyKeys("a|b|c", "a|b|c|d", "e|f|g", "x", "y");
   }
 

@@ -110,7 +110,7 @@ class AskedForTest {
     "a, ' ', --header-line=after-comments",
     "a.tsv, '\t', --header",
     "a.csv, ',', --header",
-    "a, ' ', --rows"
+    "a, ' ', --rows --no-header"
   })
   void oneOddIdAmongManyIsFoundByEveryReader(String name, String gap, String option) {
     String plain = "u v\r\n".repeat(1500);
@@ -138,9 +138,9 @@ class AskedForTest {
         .containsOnlyKeys("a", "b");
     assertThat(rank("links.csv --no-header --ids text --output-format parquet").rounds())
         .isEqualTo(30);
-    assertThatThrownBy(() -> rank("latin --ids text --output-format parquet"))
+    assertThatThrownBy(() -> rank("latin --ids text --no-header --output-format parquet"))
         .hasMessageContainingAll("latin:2", "UTF-8");
-    assertThat(rank("latin --ids text").lines()).hasSize(3);
+    assertThat(rank("latin --ids text --no-header").lines()).hasSize(3);
   }
 
   @Test
@@ -173,8 +173,8 @@ class AskedForTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "a\001b\002c c~b\001a~c c\001\\N | --rows",
-        "a\tb,c_c~b\ta~c_c | --rows --separator ,",
+        "a\001b\002c c~b\001a~c c\001\\N | --no-header --rows",
+        "a\tb,c_c~b\ta~c_c | --no-header --rows --separator ,",
         "{\"url\":\"a\",\"to\":[\"b\",\"c c\"]}~{\"to\":[\"a\"],\"url\":\"b\"}~{\"url\":\"c c\"} | --columns url,to",
         "{\"url\":\"c c\",\"to\":null}~{\"url\":\"a\",\"to\":[{\"u\":\"b\"},{\"u\":\"x\",\"no\":true},{\"no\":false,\"u\":\"c\\u0020c\"}]}~{\"url\":\"b\",\"to\":[{\"u\":\"a\"}]} | --columns url,to.u --skip-if to.no"
       })
@@ -240,7 +240,7 @@ class AskedForTest {
     assertThatThrownBy(() -> rank("graph --output-format tsv"))
         .hasMessageContainingAll("/graph: expected ids without a tab", "c\td");
     assertThat(rank("graph").lines()).hasSize(3);
-    assertThat(rank("graph --output-format tsv --changes changes").byKey())
+    assertThat(rank("graph --output-format tsv --changes changes --no-header").byKey())
         .containsOnlyKeys("a", "b");
     assertThatThrownBy(() -> rank("graph --ids numbers"))
         .hasMessageContaining("leave out --ids numbers");

@@ -27,6 +27,10 @@ class ExportedFilesTest {
         .byKey();
   }
 
+  private Map<String, String> rankWords(String options) {
+    return rank(options + " --no-header");
+  }
+
   private List<String> dedup(String options) {
     return tester.run(Dedup::new, ("--input " + options).split(" ")).lines();
   }
@@ -66,7 +70,7 @@ class ExportedFilesTest {
   void emptyStringIsARowWithoutLinks() {
     tester.file("rows.tsv", "a\tb c\nb\t\"\"\r\nd\t\"\"").file("plain", "a b c\nb\nd\n");
 
-    assertThat(rank("rows.tsv --rows")).isEqualTo(rank("plain --rows"));
+    assertThat(rankWords("rows.tsv --rows")).isEqualTo(rankWords("plain --rows"));
   }
 
   @Test
@@ -81,9 +85,9 @@ class ExportedFilesTest {
   void filesThatAreOnlyNamedAsPartsAreUnquoted() {
     tester.file("part-00000.tsv", "a\t\"#1\"\n").file("part-00001", "a \"#1\"\n");
 
-    assertThat(rank("part-00000.tsv")).containsOnlyKeys("a", "#1");
-    assertThat(rank("part-00001")).containsOnlyKeys("a", "#1");
-    assertThat(rank("part-00001 --rows")).containsOnlyKeys("a", "#1");
+    assertThat(rankWords("part-00000.tsv")).containsOnlyKeys("a", "#1");
+    assertThat(rankWords("part-00001")).containsOnlyKeys("a", "#1");
+    assertThat(rankWords("part-00001 --rows")).containsOnlyKeys("a", "#1");
   }
 
   @ParameterizedTest
@@ -91,13 +95,13 @@ class ExportedFilesTest {
   void quotedIdIsTheSameInEveryFile(String option) {
     tester.file("links", "a b\ns#x v\nb a\n").file("list", "a\ns#x\n");
     tester.file("start.tsv", "a\t0.1\ns#x\t0.9\n");
-    Map<String, String> expected = rank("links " + option);
+    Map<String, String> expected = rankWords("links " + option);
     tester.file("list", "a\n\"s#x\"\n").file("start.tsv", "a\t0.1\n\"s#x\"\t0.9\n");
 
     for (String separator : List.of("\t", " ")) {
       tester.file("links", "a b\n\"s#x\" v\nb a\n".replace(" ", separator));
-      assertThat(rank("links " + option)).isEqualTo(expected);
-      assertThat(rank("links --rows " + option)).isEqualTo(expected);
+      assertThat(rankWords("links " + option)).isEqualTo(expected);
+      assertThat(rankWords("links --rows " + option)).isEqualTo(expected);
     }
   }
 
@@ -119,14 +123,14 @@ class ExportedFilesTest {
     tester.file("rows.tsv", "a\tb\n~#c~\t~d#e b~\r\nb\t~~~#f~~~\t~g~ ~h#~\n".replace('~', '"'));
     tester.file("plain", "a b\n#c d#e b\nb '''#f''' 'g' h#\n".replace('\'', '"'));
 
-    assertThat(rank("rows.tsv --rows")).isEqualTo(rank("plain --rows --comment %"));
+    assertThat(rankWords("rows.tsv --rows")).isEqualTo(rankWords("plain --rows --comment %"));
   }
 
   @Test
   void quotedTargetsMayBeLongerThanOneRead() {
     tester.file("rows.tsv", "a\t\"" + ("b".repeat(99) + " ").repeat(30_000) + "c#\"\nd\t\"e#\"");
 
-    assertThat(rank("rows.tsv --rows")).containsOnlyKeys("a", "b".repeat(99), "c#", "d", "e#");
+    assertThat(rankWords("rows.tsv --rows")).containsOnlyKeys("a", "b".repeat(99), "c#", "d", "e#");
   }
 
   @Test
@@ -184,7 +188,7 @@ class ExportedFilesTest {
   void dateInACommentIsNoWeightOfASeed() {
     tester.file("links", "a b\n").file("noted", "#made 2027-01-09\na\n").file("plain", "a\n");
 
-    assertThat(rank("links --seeds noted")).isEqualTo(rank("links --seeds plain"));
+    assertThat(rankWords("links --seeds noted")).isEqualTo(rankWords("links --seeds plain"));
   }
 
   @Test
@@ -194,7 +198,7 @@ class ExportedFilesTest {
         .file("part-00000.txt", "a\n\"s#x\"\n")
         .file("plain", "a\ns#x\n");
 
-    assertThat(rank("links --seeds part-00000.txt")).isEqualTo(rank("links --seeds plain"));
+    assertThat(rankWords("links --seeds part-00000.txt")).isEqualTo(rankWords("links --seeds plain"));
   }
 
   @ParameterizedTest
@@ -206,7 +210,7 @@ class ExportedFilesTest {
         .file("plain", "a 1\nb#x 2\n");
 
     assertThat(rank(name)).containsOnlyKeys("a", "b#x", "1", "2");
-    assertThat(rank("links --seeds " + name)).isEqualTo(rank("links --seeds plain"));
+    assertThat(rankWords("links --seeds " + name)).isEqualTo(rankWords("links --seeds plain"));
     assertThat(readBeside(name)).containsExactlyInAnyOrder("a", "b#x");
   }
 
@@ -246,18 +250,18 @@ class ExportedFilesTest {
     tester.file("sets.csv", "#tag,#b,1\nnews,a,1\n").file("only", "#tag a 1\n");
     tester.file(
         "plain", "#set id weight\n#made by me\nfirst #b 1\n# old a 1\n#two more sets\nnews a 1\n");
-    Map<String, String> expected = rank("links --seeds plain");
+    Map<String, String> expected = rankWords("links --seeds plain");
 
-    assertThat(rank("links --seeds sets.csv")).isEqualTo(expected);
-    assertThat(rank("links --seeds sets --comment %")).isEqualTo(expected);
-    assertThatThrownBy(() -> rank("links --seeds only")).hasMessageContaining("seed");
+    assertThat(rankWords("links --seeds sets.csv")).isEqualTo(expected);
+    assertThat(rankWords("links --seeds sets --comment %")).isEqualTo(expected);
+    assertThatThrownBy(() -> rankWords("links --seeds only")).hasMessageContaining("seed");
   }
 
   @Test
   void commentAboveSingleSeedsIsNoSet() {
     tester.file("links", "a b\n").file("noted", "#seeds of 2027\na\n").file("plain", "a\n");
 
-    assertThat(rank("links --seeds noted")).isEqualTo(rank("links --seeds plain"));
+    assertThat(rankWords("links --seeds noted")).isEqualTo(rankWords("links --seeds plain"));
   }
 
   @Test

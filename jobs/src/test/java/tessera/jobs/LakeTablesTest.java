@@ -159,9 +159,9 @@ class LakeTablesTest {
     files.keySet().removeIf(name -> name.matches(table + "/(metadata/v8\\.|_delta_log/0+7\\.).*"));
 
     assertThat(rank("old.jsonl", changes))
-        .isEqualTo(rank("old", "--changes=" + table + ".added", "--rows"));
+        .isEqualTo(rank("old", "--changes=" + table + ".added", "--rows", "--no-header"));
     assertThat(rank("old.jsonl", LINKS, changes[1], "--changes-since=" + text(table + ".appended")))
-        .isEqualTo(rank("old"));
+        .isEqualTo(rank("old", "--no-header"));
     assertThatThrownBy(() -> rank("old.jsonl", LINKS, changes[1], "--changes-since=99"))
         .hasMessageContaining("not in the table's history");
   }

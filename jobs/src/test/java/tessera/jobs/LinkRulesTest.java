@@ -181,10 +181,10 @@ class LinkRulesTest {
   @ValueSource(
       strings = {"to-url,from-url~new,old", "target.url,source.url~new,old", ",from,to~0,old,new"})
   void headerOfRedirectsIsUnderstoodAsThatOfLinksIs(String table) {
-    tester.file("links", "a old\n").file("moved.csv", table.replace('~', '\n'));
+    tester.file("links", "a/ old\n").file("moved.csv", table.replace('~', '\n'));
 
     assertThat(rank("--input=links --ids=text --redirects=moved.csv").byKey())
-        .containsOnlyKeys("a", "new");
+        .containsOnlyKeys("a/", "new");
   }
 
   @Test
@@ -285,7 +285,7 @@ class LinkRulesTest {
       --input=pairs --where=status=1 | --where names "status"
       --input=pairs --weighted --where="2">0 | may be the weight too
           --input=pairs --redirects=pairs | 1 leads to both 2 and 3
-      --input=pairs --ids=text --redirects=words | a leads to both b and c
+      --input=pairs --ids=text --no-header --redirects=words | a leads to both b and c
       --input=pairs.jsonl --latest-by=fetchd | no file of the input has the column "fetchd"
       --input=generated:web?links=1000&seed=1 --latest-by=a | --latest-by does not apply
       """)

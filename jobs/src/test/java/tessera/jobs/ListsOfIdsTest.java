@@ -105,8 +105,8 @@ class ListsOfIdsTest {
   void aSeedOrAnEarlierRankMayLookLikeAComment() {
     tester.file("links", "a #top\n").file("seeds", "# the seeds\n#top\n");
     tester.file("ranks", "#id rank\n#top 0.9\na 0.1\n");
-    assertThat(rank("links --ids text --seeds seeds").byKey()).containsEntry("a", "0.0");
-    assertThat(rank("links --ids text --start ranks").notes())
+    assertThat(rank("links --ids text --no-header --seeds seeds").byKey()).containsEntry("a", "0.0");
+    assertThat(rank("links --ids text --no-header --start ranks").notes())
         .anyMatch(note -> note.contains("0 of 2 pages are new"));
   }
 
@@ -120,11 +120,11 @@ class ListsOfIdsTest {
   void aCommentAmongTheFirstLinksThatCouldBeOneNeedsAnOption(String text, String input) {
     tester.file("links", "a b\n").file("odd", text.replace('~', '\n'));
 
-    assertThatThrownBy(() -> rank(input + " --ids text"))
+    assertThatThrownBy(() -> rank(input + " --ids text --no-header"))
         .hasMessageContainingAll("#top", "--comment");
     assertThat(rank(input + " --ids text --no-header --comment %").byKey())
         .containsKeys("a", "b", "#top");
-    assertThat(rank(input + " --ids text --comment #").byKey()).containsOnlyKeys("a", "b");
+    assertThat(rank(input + " --ids text --no-header --comment #").byKey()).containsOnlyKeys("a", "b");
   }
 
   @ParameterizedTest

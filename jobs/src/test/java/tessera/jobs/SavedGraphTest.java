@@ -358,7 +358,7 @@ class SavedGraphTest {
   @Test
   void aRemovedIdMayLookLikeAComment() {
     tester.file("links.csv", "#top,a\n#,b\nc,d\n").file("gone", "# gone today\n#top\n#\n");
-    String[] options = {"--input=links.csv", "--ids=text", "--removed=gone"};
+    String[] options = {"--input=links.csv", "--ids=text", "--no-header", "--removed=gone"};
     assertThat(tester.run(Components::new, options).byKey()).containsOnlyKeys("c", "d");
   }
 

@@ -41,7 +41,7 @@ class UnwritableIdsTest {
     saved.fileNames().forEach(name -> tester.file("graph/" + name, saved.file(name)));
     tester.file("changes", "a e\n");
 
-    assertRefused("--input graph --changes changes --output-format tsv");
+    assertRefused("--input graph --changes changes --no-header --output-format tsv");
   }
 
   private void assertRefused(String options) {

@@ -93,7 +93,7 @@ class ColumnsAndCsvTest {
           .containsExactly(
               "PAR1|BZh9#x|1.0", "#a|\u00ff\0\r\u000b|2.0", "x".repeat(16384) + "|y|1.0");
     }
-    assertThatThrownBy(() -> texts("a", "", "x".repeat(16385) + " y", 100))
+    assertThatThrownBy(() -> texts("a", "--no-header", "x".repeat(16385) + " y", 100))
         .hasMessageContaining("16 KiB");
     assertThatThrownBy(() -> texts("a.csv", "", "Src,Dst~a,b", 100))
         .hasMessageContaining("add --header");

@@ -89,11 +89,11 @@ class OrdinaryTextTest {
     return Stream.of(
         arguments("a.tsv", "--no-header", "a\tb~b\t\\N", "\\N stands for null"),
         arguments("a.csv", "--no-header", "a,b~\\N,b", "\\N stands for null"),
-        arguments("a.csv", "", "a,\"[\"\"b\"\",\"\"c\"\"]\"", "not a list"),
-        arguments("a.csv", "", "a,\"['b']\"", "not a list"),
-        arguments("a.csv", "", "a,[]", "not a list"),
-        arguments("a.tsv", "", "a\t{b,c}", "not a list"),
-        arguments("a.tsv", "", "a\t[http://b/]", "not a list"),
+        arguments("a.csv", "--no-header", "a,\"[\"\"b\"\",\"\"c\"\"]\"", "not a list"),
+        arguments("a.csv", "--no-header", "a,\"['b']\"", "not a list"),
+        arguments("a.csv", "--no-header", "a,[]", "not a list"),
+        arguments("a.tsv", "--no-header", "a\t{b,c}", "not a list"),
+        arguments("a.tsv", "--no-header", "a\t[http://b/]", "not a list"),
         arguments("a", "", "% directed~a b", "--comment '%'"),
         arguments("a.csv", "", "source_url,target_url~a,b", "--header"),
         arguments("a.csv", "", "a;b;0,5~b;c;1,5", "--separator ';'"),
@@ -138,7 +138,7 @@ class OrdinaryTextTest {
   @Test
   void idsThatOnlyResembleThoseAreKept() throws IOException {
     String text = "a,[::1]~a,{0f8f-1}~a,\"[[Paris, Texas]]\"~a,\"\\N\"~a, b~\"a;b\",c;d";
-    assertThat(Read.texts(file(text), input("a.csv", ""), 1000).lines())
+    assertThat(Read.texts(file(text), input("a.csv", "--no-header"), 1000).lines())
         .containsExactly(
             "a|[::1]|1.0",
             "a|{0f8f-1}|1.0",

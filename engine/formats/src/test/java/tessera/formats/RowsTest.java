@@ -41,7 +41,7 @@ class RowsTest {
     String text = "# a b\na b\tc  d \r\n\n  e\n \nf #g\r\na h";
     Path file = Files.writeString(directory.resolve("rows"), text);
     for (int splitBytes = 1; splitBytes <= text.length(); splitBytes++) {
-      assertThat(read(Read.input(file), ROWS, splitBytes))
+      assertThat(read(Read.input(file.toString(), "--no-header"), ROWS, splitBytes))
           .containsExactly("a b", "a c", "a d", "e", "f #g", "a h");
     }
   }
@@ -52,7 +52,7 @@ class RowsTest {
     Path file =
         Files.writeString(
             directory.resolve("rows"), "a b\nhub" + (" " + target).repeat(1_800) + "\nc\n");
-    List<String> links = read(Read.input(file), ROWS, 5 << 20);
+    List<String> links = read(Read.input(file.toString(), "--no-header"), ROWS, 5 << 20);
     assertThat(links).hasSize(1_802).containsOnly("a b", "hub " + target, "c");
   }
 

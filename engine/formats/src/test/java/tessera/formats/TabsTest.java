@@ -84,7 +84,7 @@ class TabsTest {
   void spacesStillSplitEdgesWhereTheyCannotBePartOfAnId() throws IOException {
     assertThat(Read.lines(file("1>2~3 4~5>6>~>"), "a.tsv", 3, Columns.LINKS))
         .containsExactly("1 2", "3 4", "5 6");
-    assertThat(Read.texts(file("# u>v~a b~b d"), Read.input("a.tsv"), 3).lines())
+    assertThat(Read.texts(file("# u>v~a b~b d"), Read.input("a.tsv", "--no-header"), 3).lines())
         .containsExactly("a|b|1.0", "b|d|1.0");
   }
 
@@ -140,10 +140,10 @@ class TabsTest {
   void columnsThatMayBeBetweenTabsOrBlanksAreRefused() throws IOException {
     OneFile text = file("a>b 2~c>d");
 
-    assertThatThrownBy(() -> Read.texts(text, Read.input("part-0", "--columns=0,1"), 100))
+    assertThatThrownBy(() -> Read.texts(text, Read.input("part-0", "--columns=0,1", "--no-header"), 100))
         .hasMessageContaining("--separator tab");
     assertThat(
-            Read.texts(text, Read.input("part-0", "--columns=0,1", "--separator=space"), 100)
+            Read.texts(text, Read.input("part-0", "--columns=0,1", "--no-header", "--separator=space"), 100)
                 .lines())
         .containsExactly("a|b|1.0", "c|d|1.0");
     assertThat(

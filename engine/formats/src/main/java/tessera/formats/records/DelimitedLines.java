@@ -1,11 +1,12 @@
 package tessera.formats.records;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tessera.api.BadInputException;
 import tessera.core.input.Dialect;
 import tessera.core.input.Dialect.Splitting;
 
@@ -39,6 +40,8 @@ final class DelimitedLines implements LineParser {
 
   private final boolean checksComments;
   private final RecordSink sink;
+  private final boolean hasWeights;
+  private final String location;
   private final BadRecordLog log;
   private final RecordBatch batch;
   private final FieldRanges fields = new FieldRanges();
@@ -64,13 +67,12 @@ final class DelimitedLines implements LineParser {
             && !input.rules.isEarlier()
             && content.kind() != Content.Kind.LITERAL_PROSE;
     refusesCutQuotes = unquotes && content.areLinks() && splitting != Splitting.BLANKS;
+    hasWeights = dialect.firstLine().filter(shape -> shape.fields() == 3).isPresent();
     doubtsSpacedWeights =
-        splitting == Splitting.TABS_IF_ANY
-            && content.areLinks()
-            && !content.numericIds()
-            && input.split.settings().syntax().lists().isEmpty()
-            && dialect.firstLine().filter(shape -> shape.fields() == 3).isPresent()
-            && content.idPositions().equals(List.of(0, 1));
+        Doubts.mayHaveSpacedWeights(dialect, content, input.split.settings())
+            && dialect.firstLine().isPresent()
+            && (hasWeights || dialect.ids() != Dialect.Ids.URLS);
+    location = input.split.location();
     checksComments = !input.rules.isEarlier() && sink.checksComments();
     this.log = log;
     this.sink = sink;
@@ -127,19 +129,21 @@ final class DelimitedLines implements LineParser {
     if (refusesCutQuotes && (fields.count > 2 || selection.accepts(1)) && cutsQuotes(text)) {
       return WHOLE_QUOTES;
     } else if (doubtsSpacedWeights && fields.count == 2 && endsInNumber(text)) {
+      if (!hasWeights) {
+        throw new BadInputException(location + ": " + Doubts.doubtAboutWeight(secondField(text)));
+      }
       return TAB_BEFORE_WEIGHT;
     }
     return selection.accepts(fields.count) ? null : selection.layout();
   }
 
-  /** Whether the second field has a space, and a number after the last. */
   private boolean endsInNumber(byte[] text) {
-    int word = fields.ends[1];
-    while (word > fields.starts[1] && text[word - 1] != ' ') {
-      word--;
-    }
-    return word > fields.starts[1]
-        && Doubts.isDigits(new String(text, word, fields.ends[1] - word, ISO_8859_1));
+    return ByteSearch.indexOf(text, fields.starts[1], fields.ends[1], (byte) ' ') < fields.ends[1]
+        && Doubts.endsInNumber(secondField(text));
+  }
+
+  private String secondField(byte[] text) {
+    return new String(text, fields.starts[1], fields.ends[1] - fields.starts[1], UTF_8);
   }
 
   /** Whether one field only opens a quote, and a later one only closes it. */

@@ -29,8 +29,9 @@ record Doubts(
   /** Where something already speaks for weights, fewer lines than this raise no doubt. */
   private static final int FEWEST_KEYS = 20;
 
-  private static final Pattern PLAIN_WORDS =
-      Pattern.compile("[\\p{L}_:$@][\\p{L}\\p{M}\\p{N}_ ()-]*+");
+  /** Unlike a host, a path or a time, it has no dot or slash, and starts with no digit. */
+  private static final Pattern PLAIN_WORDS = Pattern.compile("[^0-9./][^./]*+");
+
   private static final Pattern LAST_DIGITS = Pattern.compile("[0-9]+$");
 
   /** As Hadoop, Spark and Hive name the pieces that they cut a table into. */
@@ -86,6 +87,8 @@ record Doubts(
     } else if (detected) {
       return;
     }
+    refuseMovedHeader(records);
+    refuseSpacedWeights(records);
     boolean stated = !settings.syntax().separator().isEmpty();
     if (content.kind() == Kind.ROWS) {
       if (!stated && dialect.separator() != Dialect.HIVE && settings.syntax().lists().isEmpty()) {
@@ -96,6 +99,62 @@ record Doubts(
     }
     if (!stated && !content.numericIds() && content.needsSeveralFields()) {
       refuseTuples(records);
+    }
+  }
+
+  /** As where {@code sort} has put it among the first links of a crawl. */
+  private void refuseMovedHeader(List<List<String>> records) {
+    Content content = sink.content();
+    if (!isFirst
+        || content.numericIds()
+        || !content.areLinks()
+        || settings.header() != FileInput.Header.ABSENT
+        || !records.stream().allMatch(it -> areUrls(it, content) || arePlainWords(it, content))
+        || !areUrls(records.getFirst(), content)) {
+      return;
+    }
+    for (List<String> fields : records) {
+      if (arePlainWords(fields, content)) {
+        throw refusal(
+            "the record \"%s\" looks like a header; make it the first line and add --header, or add --no-header if it is a link"
+                .formatted(Printable.of(String.join(" ", idsOf(fields, content)))));
+      }
+    }
+  }
+
+  /**
+   * Whether {@code a<TAB>b 1} may be a link with a weight, as well as one to {@code b 1}. No option,
+   * header or suffix has said that only tabs separate.
+   */
+  static boolean mayHaveSpacedWeights(Dialect dialect, Content content, FileInput settings) {
+    return dialect.splitting() == Dialect.Splitting.TABS_IF_ANY
+        && content.areLinks()
+        && !content.numericIds()
+        && settings.syntax().lists().isEmpty()
+        && content.idPositions().equals(List.of(0, 1));
+  }
+
+  /** Whether a field has a space, and a number after the last. */
+  static boolean endsInNumber(String field) {
+    int word = field.lastIndexOf(' ') + 1;
+    return word > 0 && isDigits(field.substring(word));
+  }
+
+  static String doubtAboutWeight(String target) {
+    return "the target \"%s\" may end in a weight; add --separator tab if the number is part of the id, or --separator space if it is a weight"
+        .formatted(Printable.of(target));
+  }
+
+  /** Readers refuse them anywhere, except in a crawl, where only the first lines are in doubt. */
+  private void refuseSpacedWeights(List<List<String>> records) {
+    if (isFirst
+        && records.getFirst().size() == 2
+        && mayHaveSpacedWeights(dialect, sink.content(), settings)) {
+      for (List<String> fields : records) {
+        if (fields.size() == 2 && endsInNumber(fields.getLast())) {
+          throw refusal(doubtAboutWeight(fields.getLast()));
+        }
+      }
     }
   }
 
@@ -173,8 +232,13 @@ record Doubts(
     if (!isFirst && naming == Naming.UNKNOWN && PART.matcher(head.location()).matches()) {
       return !later.isEmpty() && later.stream().allMatch(line -> areUrls(line, content));
     }
-    // Words between blanks are the usual list, so there it takes words that do not come again.
     List<String> names = idsOf(first, content);
+    if (isFirst
+        && dialect.separator() != Dialect.HIVE
+        && String.join("", names).chars().noneMatch(Character::isDigit)) {
+      return true;
+    }
+    // Hive writes no header, and ids are often numbered. There it takes words that do not come again.
     if ((delimited && dialect.separator() == '\t')
         || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord))) {
       return later.stream().flatMap(List::stream).noneMatch(names::contains);
@@ -221,9 +285,11 @@ record Doubts(
           .flatMap(fields -> idsOf(fields, content).stream())
           .noneMatch(Doubts::isDigits);
     }
+    boolean isDotted = content.areLinks() && !arePlainWords(first, content);
+    Predicate<List<String>> unlike = urls.or(fields -> isDotted && arePlainWords(fields, content));
     // A later file may start with a link between hosts, so there it takes the names of ids.
     return (isFirst || sink.naming(first) == Naming.DOUBTFUL)
-        && (dialect.isCsv() ? later.stream().anyMatch(urls) : later.stream().allMatch(urls))
+        && ((dialect.isCsv() && later.stream().anyMatch(urls)) || later.stream().allMatch(unlike))
         && idsOf(first, content).stream().allMatch(name -> name.matches("[^:/][^:]*"))
         && first.stream().noneMatch(each -> isDigits(each) || FirstLines.isUrl(each));
   }

@@ -80,12 +80,14 @@ class PlainTextLinesTest {
   void plainLinesAreReadAsTheGeneralParserReadsThem(String name, String gap, boolean rows)
       throws IOException {
     Path file = directory.resolve(name);
+    // Between tabs that nothing states, only a crawl may have a target that ends in a number.
+    String target = name.equals("a") && gap.equals("\t") ? "http://target/" : "target";
     for (int attempt = 0; attempt < 60; attempt++) {
       int oddOneIn = 4 << (attempt % 10);
       Files.writeString(
           file,
           // The dialect is bound from so many lines.
-          (pick(List.of("source", "a")) + gap + "target\n").repeat(64)
+          (pick(List.of("source", "a")) + gap + target + "\n").repeat(64)
               + Stream.generate(() -> line(gap, rows, oddOneIn))
                   .limit(attempt % 6 == 0 ? 3000 : 80)
                   .collect(Collectors.joining("\n")),
