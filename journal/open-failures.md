@@ -26,8 +26,6 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - **Seen once** in [the check of loads, moves and output](measurements/check-of-the-new-load-moves-and-output.md): `status` did not list all workers for a minute after one had been starved.
 - **Spilled tables,** by reading: a batch job delays a drain until its next checkpoint, and an opened piece of a run is checked against its own checksums, not the manifest's. Their limit counts only hashed tables, a manifest lists every piece, and `plan` does not count their disk.
   Not tried on real processes: a serving job whose disks fill while it spills, and a backup of a spilled job. No fixture holds a spilled checkpoint; make one before format 11 is released.
-- **Copies and stores,** by reading: a restored backup, and a table whose controllers share the live workers' machines, get two copies while one of three workers is lost. An unconfirmed drop, rollback or publication can be seen while the store is away, and is undone if all controllers are then lost.
-  `init` on a machine that cannot see the store leaves no mark, so an erased cluster without its mount then answers as new.
 
 ## Progress
 

@@ -27,7 +27,7 @@ Since every file was judged alone, one odd URL at the top of a late part could a
 | One for each location and suffix, and nothing else | A file with row numbers, or a header, beside one without would be misread |
 | **The same, but a file whose first line has another shape is bound by its reader** | Chosen. A reader compares fields, quotes, tabs and kind of ids. It doubts less than the driver: a late part of titles may well start with two words |
 
-Seeds, removed pages, `--start` and vectors are bound by their readers, by the same rules. The kind of a list's ids is known only once the graph is loaded.
+Seeds, removed pages, `--start` and vectors were at first bound by their readers; [the driver does that now](doubts-below-the-first-lines.md#what-is-left).
 
 ## Cost
 

@@ -43,6 +43,14 @@ At first only serving jobs had a stand-in, so a table that was published beside 
 Its top-up now asks the controllers too. After the first failure it does without them, since a batch job must end. Repair leaves the copy there until a third worker comes, or the lost one is drained.
 A copy in the background, after the confirmation, would not have delayed the job, but would have confirmed on two disks. The price is that such a table's files are written a second time.
 
+## Restored backups, and controllers beside the workers
+
+A restore had the same gap, and now has the same top-up (`StandInCopies`, `RestoreCopiesTest`). The controller copies from the workers: it need not see the backup, so a failure to read that would only have ended in two copies.
+
+Where every live controller shares a machine with one of the two live workers, a table still gets two copies, and no third could help. The record of its publication is on those two machines too, and is lost with them.
+That is [three failures among three controllers](../../docs/reference/records.md#lost-controllers). Only refusing to publish would avoid it, and one dead machine of three would then fail every nightly job.
+A controller on a third machine that has no room is different, since the record survives there. The job still ends, because its table can be computed again, and its event says `survives_lost_disks=1`.
+
 ## Evidence
 
 - `ThirdCopyTest`, with 40 random runs that end in the loss of two disks. With the number of copies still lowered by silence, 4 of those lost updates or stopped.

@@ -52,10 +52,26 @@ Words between spaces took 22 to 24 ns, against 20 to 26 and 18 to 25.
   Refusing it only where the first column rises was built too. That took more code, and still misread frames that were joined.
 - At first a crawl was an input of which *every* first line has a URL. A moved header among those lines then made it no crawl, and hid itself.
 
+## The first records, a second time
+
+Four forms were at first left as limits, each with a twin that needed no option. But most could stand in the first records, where a refusal costs one option and no work.
+
+| Form | Now | What it costs |
+|---|---|---|
+| `word next` above `next day`; `Page #` above words | Refused, as any first line of words without digits is. Whether the words come again no longer decides | `alice bob` needs `--no-header`, as it did in CSV. About 50 tests had such links, and no example of the manual |
+| `buyer.nick seller.nick` above words; `buyer,seller` among a crawl's first links | Refused | |
+| `a<TAB>b 1` where the first line has no weight | Refused among the first lines, and anywhere outside a crawl | Titles such as `Apollo 11` between tabs need `*.tsv`, a header or `--separator tab` |
+
+Refusing every first line without a dot or slash was built first. It refused Hive's titles, which must work, and numbered ids such as `v001` or `Q42`, for the sake of a header that is spelt as one of its own ids. So those keep the test of whether a word comes again.
+
 ## What is left
 
-Four forms have [a twin that must be read without an option](../../docs/reference/input.md#limits). `jobs/src/test/input/limits.rows` has each beside its twin.
+`jobs/src/test/input/limits.rows` has each of [these](../../docs/reference/input.md#limits) beside its twin. No reader can tell them apart, for one of two reasons.
 
-The driver now binds `--removed`, and `--seeds` and `--start` of a job whose graphs are all declared with text ids. Otherwise the readers of seeds still do, since the kind of ids is known only once a saved graph is opened.
-The driver judges each file of vectors, and its readers derive the same layout again from the same bytes; it is not recorded.
+- **A header that is spelt as the ids are.** Any string can name a column, even a URL, as in RDF. To refuse them all is to demand `--header` or `--no-header` for every file of text ids, the main job's included.
+- **One line deep in a file.** `about home`, `#top URL` and `URL<TAB>b 1` are what a crawl has when a link is relative, is commented out, or has a space. The same bytes must be read in one file and refused in another, and a refusal would let one odd link fail hours of work.
+  Outside a crawl, a moved header without known names is two words among words or hosts, as many links are.
+
+The driver binds `--removed`, `--seeds` and `--start`, for which it first asks whether the graph has names, and records the layout and dialect of each file of vectors.
+A reader binds only a later file that shows another writer, a list in a user's job whose graphs differ in their kind of ids or their syntax, and the vectors of a serving job of format 9 or 10.
 `HeaderFiles` stays: Neo4j's exports must be read without an option, and its rule is published.

@@ -28,6 +28,14 @@ A serving job's rounds can run again well before its updates are acknowledged, i
 
 `CostOfFaultsTest` compares the clock with the simulator's through three leaders, and `RecoveryIT` with the wall clock.
 
+## A serving job after every node has restarted
+
+The workers' measure is gone then. A batch job uses the date of its last event, but a serving job may have been idle for days, so its `lost_seconds` left the outage out.
+Each controller now writes the date to `last-led` in its state directory every 2 s while it knows of a leader (`LastLed`, `ServingOutageTest`).
+Putting that date in the records was rejected: an idle cluster would write to its store for ever, and any backup of its controllers would at once be behind what the workers have seen.
+
 ## What is left
+
+A leader that dies before a serving job has recovered from such an outage takes the outage with it.
 
 If a leader lives too briefly to see the job recover, the gap before it stays in the phase that it interrupted. The total is right.

@@ -20,4 +20,7 @@ Nothing changes in a cluster that has no store of its own.
 
 **The cost.** During an outage, reads of a key whose update is waiting wait too, and so do a frontier's queries. Each checkpoint of a serving job writes one more entry, of at most about 2 KB.
 
+**Tables and graphs** had the same gap: after 2 s of an outage, readers saw a drop, a rollback or a publication that the store lacked. `UnstoredNames` now holds back whoever asks what such a name stands for, jobs included, and records the names for the next leader.
+Showing the old version meanwhile would have kept those reads going. But a full store is freed by dropping a table before its record fits, so the old version may be gone. It costs one more write to the records for each such change.
+
 **Evidence.** `RecordsInStoreTest`, and `ConfirmedOutlivesTheCluster`, which now demands that what a read saw stays.

@@ -24,7 +24,7 @@ Deletions wait at the gate as confirmations do. That is also what keeps a replac
 | Make the new cluster a [fork](forks.md) | It would leave a copy of everything behind at each start, and fence nothing |
 | List the owners for every read | A request to S3 for each lookup. Reads have a lease of 2 s instead, which the successor waits out |
 
-Reads must go on while the store is away, and a replaced cluster must not answer them. A cluster that is cut off from its store cannot tell the two apart. We keep the reads, and state the limit.
+Reads must go on while the store is away, and a replaced cluster must not answer them. A cluster that is cut off from its store cannot tell the two apart. At first we kept the reads, and stated the limit; [a lease has since ended it](read-lease.md).
 
 ## What it costs
 

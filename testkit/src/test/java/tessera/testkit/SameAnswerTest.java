@@ -125,7 +125,7 @@ class SameAnswerTest {
         };
     JobTester tester = new JobTester().crashRuns(0).file("links", "a ?\n");
 
-    assertThat(tester.run(() -> job, "--input", "links", "--ids", "text").rounds()).isOne();
+    assertThat(tester.run(() -> job, "--input", "links", "--ids", "text", "--no-header").rounds()).isOne();
   }
 
   @Test

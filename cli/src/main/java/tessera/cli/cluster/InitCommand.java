@@ -53,8 +53,16 @@ final class InitCommand implements Action {
   public void perform() throws IOException {
     ClusterDirectory.requireNew(directory);
     Optional<Inheritance> inheritance = store.inheritanceFor(directory);
-    store.applyTo(
-        ClusterDirectory.create(directory, controllers, zookeeper, validity.duration), inheritance);
+    store.makeDirectoryBesideOthers();
+    ClusterDirectory cluster =
+        store.applyTo(
+            ClusterDirectory.create(directory, controllers, zookeeper, validity.duration),
+            inheritance);
+    if (inheritance.isEmpty() && cluster.store().startsWith("/") && cluster.markedStore().isEmpty()) {
+      System.err.printf(
+          "This machine cannot use %s. Unless that is on a network file system, the controllers wait until you run \"mkdir -p %1$s/records\" where it is mounted.%n",
+          cluster.store());
+    }
     if (!zookeeper.isEmpty()) {
       System.err.println("Set up TLS to ZooKeeper in " + directory.resolve("zookeeper.properties"));
     } else if (store.store.isEmpty()) {

@@ -10,7 +10,9 @@ import picocli.CommandLine.Option;
 import tessera.api.BadInputException;
 import tessera.core.job.Arguments;
 import tessera.core.records.Inheritance;
+import tessera.core.records.ReadLease;
 import tessera.core.records.RecordDirectory;
+import tessera.core.store.StoreLayout;
 import tessera.formats.Storage;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.protocol.Locations;
@@ -85,6 +87,9 @@ final class StoreOption {
     ClusterDirectory heir = cluster.withStore(location(), inheritance.get().records().name());
     inheritance.get().passTo(heir.id());
     System.err.println("Took over the records " + inheritance.get() + ".");
+    System.err.printf(
+        "The new cluster begins once the old one must have stopped answering, which takes about %d s.%n",
+        ReadLease.LENGTH.toSeconds());
     return heir;
   }
 
@@ -98,6 +103,19 @@ final class StoreOption {
       } catch (IOException e) {
         System.err.println("The store cannot be made yet: " + e.getMessage());
       }
+    }
+  }
+
+  /** For a cluster that may run elsewhere. An empty directory may be a bare mount point. */
+  void makeDirectoryBesideOthers() {
+    try {
+      if (!store.isEmpty()
+          && location().startsWith("/")
+          && !Storage.files().list(StoreLayout.parentOf(location())).isEmpty()) {
+        makeDirectory();
+      }
+    } catch (IOException _) {
+      // Only the cluster's own machines need to be able to use the store.
     }
   }
 

@@ -13,6 +13,7 @@ import tessera.client.ProtocolClient;
       "Has a cluster that lost most controllers' disks go on from the records that are left.",
       "Run it when status asks for it, once every worker that still has its disk is started.",
       "What was confirmed while the remaining controllers were away is given up.",
+      "During a long outage of the store it lets reads go on; run it then only if no cluster has been started from that store.",
       "It changes nothing in a cluster that does not wait."
     },
     footer = {"%nExample:", "  tessera accept-records --cluster prod"})

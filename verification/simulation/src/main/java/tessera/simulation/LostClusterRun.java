@@ -128,6 +128,11 @@ final class LostClusterRun {
       }
       case 1 -> {
         announce("a cluster that goes on running");
+        if (random.oneIn(2)) {
+          world.reach("a replaced cluster was cut off from its store");
+          clients.getLast().storeFails();
+          old.machines().forEach(machine -> machine.unmount(STORE));
+        }
         goOnAfterAWhile(old);
         startFromStore().start();
       }

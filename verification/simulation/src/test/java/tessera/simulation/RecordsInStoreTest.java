@@ -36,7 +36,15 @@ import tessera.testkit.world.World;
 class RecordsInStoreTest extends CountingCluster {
   private static final String STORE = World.SHARED + "/store";
   private static final String RECORDS = STORE + "/records";
+  private static final String IMPORTING = "records-importing";
   private static final Job SERVING = ServingCluster::onGraph;
+
+  private static final Job PUBLISHER =
+      (tables, _) -> {
+        var output = tables.output();
+        var write = tables.kernel("write", it -> it.of(output).add(it.index()).add(1).endLine());
+        return controller -> controller.pass(write);
+      };
 
   private final List<Reply> replies = new ArrayList<>();
 
@@ -256,6 +264,22 @@ class RecordsInStoreTest extends CountingCluster {
   }
 
   @Test
+  void mountThatGoesAsALeaderBeginsIsNotRecordedAsAbsent() {
+    serve();
+    leader().delayTasks("open-records", SECOND);
+    cluster.ensemble().depose(0);
+    world.eventQueue().runFor(SECOND / 2);
+    byte[] place = cluster.ensemble().metadata().get("records-place");
+    leader().unmount(STORE);
+    client.ask(adding(1), replies::add);
+    world.eventQueue().runFor(20 * SECOND);
+
+    assertThat(cluster.ensemble().metadata().get("records-place")).isEqualTo(place);
+    assertThat(replies).isEmpty();
+    assertThat(leader().disk().filesUnder(STORE)).isEmpty();
+  }
+
+  @Test
   void recordsFollowTheClusterToAnotherStore() {
     serve();
     cluster.setDefaultStore(World.SHARED + "/next");
@@ -349,6 +373,103 @@ class RecordsInStoreTest extends CountingCluster {
     back.run();
     world.eventQueue().runFor(70 * SECOND);
     assertThat(world.shared().filesUnder(STORE)).isEqualTo(files);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"goes on", "elects", "restarts"})
+  void replacedClusterThatCannotReachTheStoreAnswersNoStaleRead(String fate) {
+    serve();
+    cluster.machines().forEach(machine -> machine.unmount(STORE));
+    Cluster heir = startHeir("heir");
+    new SimulatedClient(heir, "writer", SECOND).ask(adding(1), replies::add);
+    await(() -> !replies.isEmpty());
+    switch (fate) {
+      case "elects" -> cluster.ensemble().depose(0);
+      case "restarts" -> restart();
+      default -> {}
+    }
+
+    client.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    client.ask(new Request.ListTables(), replies::add);
+    world.eventQueue().runFor(120 * SECOND);
+
+    assertThat(replies).hasSize(1);
+    assertThat(client.lastProblem()).contains("another cluster may have been started");
+    assertThat(ask(new Request.Describe())).isInstanceOf(Reply.Described.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsOutlastTheLeaseOnlyOnceTheStoreIsBackOrOnAnOperatorsWord(boolean operator) {
+    serve();
+    Runnable back = world.shared().health().takeDown();
+    world.eventQueue().runFor(20 * SECOND);
+    assertThat(get("job")).isEqualTo(100);
+    world.eventQueue().runFor(20 * SECOND);
+    client.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(replies).isEmpty();
+
+    if (operator) {
+      ask(new Request.AcceptRecords());
+    } else {
+      back.run();
+    }
+
+    await(() -> !replies.isEmpty());
+    assertThat(replies).singleElement().isInstanceOf(Reply.Served.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"drop, false", "drop, true", "roll back, false", "roll back, true", "publish, true"})
+  void changeOfATableIsNotSeenBeforeTheStoreHasIt(String change, boolean newLeader) {
+    for (String table : List.of("other", "table", "table")) {
+      Submission job = publish(table);
+      await(() -> job.state() == JobState.DONE);
+    }
+    long live = versionOf("table");
+    if (change.equals("publish")) {
+      byte[] names = cluster.ensemble().metadata().get("table-names");
+      var _ = publish("table");
+      await(() -> !Arrays.equals(names, cluster.ensemble().metadata().get("table-names")));
+    }
+    leader().refuseSharedWrites();
+    if (!change.equals("publish")) {
+      client.ask(
+          change.equals("drop")
+              ? new Request.DropTable("table", live)
+              : new Request.PromoteVersion("table", live, Optional.empty()),
+          replies::add);
+    }
+    world.eventQueue().runFor(10 * SECOND);
+    if (newLeader) {
+      cluster.ensemble().depose(0);
+    }
+
+    client.ask(new Request.DescribeTable("table"), replies::add);
+    client.ask(new Request.ListTables(), replies::add);
+    assertThat(versionOf("other")).isPositive();
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(replies).isEmpty();
+
+    leader().allowSharedWrites();
+    await(() -> replies.size() == (change.equals("publish") ? 2 : 3));
+    assertThat(((Reply.Tables) ask(new Request.ListTables())).tables())
+        .noneMatch(table -> table.version() == live);
+  }
+
+  private Submission publish(String table) {
+    cluster.offer("publisher", () -> PUBLISHER);
+    long id = world.random().bits();
+    List<String> options = List.of("--publish", table);
+    String name = "publisher" + Long.toHexString(id);
+    return submit(
+        new JobSpec(name, id, "publisher", new byte[0], options, World.SHARED, 1, 1, "", 4, 0)
+            .withStore(STORE));
+  }
+
+  private long versionOf(String table) {
+    return ((Reply.Tables) ask(new Request.DescribeTable(table))).tables().getFirst().version();
   }
 
   @Test
@@ -454,12 +575,15 @@ class RecordsInStoreTest extends CountingCluster {
     serve();
     cluster.machines().forEach(CountingCluster::takeAway);
     cluster.ensemble().loseDisks(cluster.controllers());
-    // Each lists the owners before the other has written.
-    world.shared().health().setSlowness(1000);
     cluster.machines().forEach(cluster::start);
     Cluster others = startEmptyControllers();
+    // Each lists the owners before the other has written: both listings end at one instant.
+    List<Cluster> both = List.of(cluster, others);
+    both.forEach(it -> it.controllers().getFirst().delayTasks("import-records", 10 * SECOND));
+    await(() -> both.stream().allMatch(it -> it.ensemble().metadata().containsKey(IMPORTING)));
+    world.eventQueue().runFor(SECOND);
+    world.shared().health().stallListings(20 * SECOND);
     await(() -> world.shared().filesUnder(RECORDS + "/cluster/owners").size() > 1);
-    world.shared().health().setSlowness(1);
 
     client.ask(adding(1), replies::add);
     SimulatedClient writer = new SimulatedClient(others, "writer", 10 * SECOND);
@@ -500,9 +624,12 @@ class RecordsInStoreTest extends CountingCluster {
     assertThat(world.shared().filesUnder(RECORDS)).isEmpty();
   }
 
-  @Test
-  void erasedClusterWithoutTheMountOfItsStoreWaitsForIt() {
-    cluster.markStore();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void erasedClusterWithoutTheMountOfItsStoreWaitsForIt(boolean initSawTheStore) {
+    if (initSawTheStore) {
+      cluster.markStore();
+    }
     serve();
     cluster.machines().forEach(CountingCluster::takeAway);
     cluster.ensemble().loseDisks(cluster.controllers());

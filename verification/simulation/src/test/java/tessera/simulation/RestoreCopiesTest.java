@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
 import tessera.api.Output;
@@ -77,6 +78,28 @@ class RestoreCopiesTest {
       assertThat(restore(name, site).files())
           .isNotEmpty()
           .allSatisfy(file -> assertThat(file.holders()).hasSize(2));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"table, true", "counters, true", "table, false", "counters, false"})
+  void controllerWithRoomTakesTheCopyOfALostWorker(String name, boolean hasRoom) {
+    Site site = new Site(3);
+    try (World world = site.world) {
+      world.eventQueue().runFor(60 * SECOND);
+      site.cluster.workers().getLast().cutPower();
+      Machine controller = site.cluster.controllers().getFirst();
+      if (!hasRoom) {
+        controller.disk().health().setFreeBytes(200 << 20);
+      }
+
+      Manifest restored = restore(name, site);
+
+      assertThat(restored.files())
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file.holders()).hasSize(hasRoom ? 3 : 2));
+      world.eventQueue().runFor(PATIENCE);
+      assertThat(CountersCluster.filesOn(controller).isEmpty()).isEqualTo(!hasRoom);
     }
   }
 

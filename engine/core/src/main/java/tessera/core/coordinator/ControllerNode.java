@@ -18,6 +18,7 @@ import tessera.core.jar.JarStore;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
+import tessera.core.records.ReadLease;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.Permissions;
 import tessera.core.shuffle.ShuffleSettings;
@@ -68,6 +69,8 @@ public final class ControllerNode {
   final ControllerDisk disk;
   final Holders holders;
   final QuorumParticipant quorumParticipant;
+  final LastLed lastLed;
+  final ReadLease readLease;
 
   private final LogFile log;
   private final ReadRelay reads;
@@ -106,6 +109,8 @@ public final class ControllerNode {
     this.shuffleSettings = shuffleSettings;
     peers = new Peers(environment.scheduler(), environment.network(), new Listener());
     log = new LogFile(environment, settings.stateDirectory());
+    lastLed = new LastLed(environment, settings.stateDirectory());
+    readLease = new ReadLease(environment);
     reads = new ReadRelay(peers.requests, MOST_RELAYED_READS);
 
     drivers = new ProcessPool(launcher, Optional.of(DriverMessage.OPTIONS), IDLE_DRIVERS);
@@ -153,6 +158,7 @@ public final class ControllerNode {
   public void start() {
     drivers.startSpare();
     peers.listen();
+    lastLed.start();
     Ticks.every(environment.scheduler(), this::tick);
   }
 
@@ -233,6 +239,10 @@ public final class ControllerNode {
       reportDisk();
     }
     controllers.tick(leader != null, sidecarJobs, jarsInUse);
+    if (sidecarJobs.isPresent() || controllers.hearsALeader()) {
+      lastLed.tick();
+    }
+    readLease.tick(settings.defaultStore().get(), settings.recordsName());
     sidecarJobs.ifPresent(sidecars::follow);
     sidecars.tick();
     drivers.tick();

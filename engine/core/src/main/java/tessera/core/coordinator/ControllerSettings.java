@@ -25,4 +25,9 @@ public record ControllerSettings(
     Supplier<String> defaultStore,
     String markedStore,
     String cluster,
-    String inheritedRecords) {}
+    String inheritedRecords) {
+  /** That of the cluster's records in its store, unless it is a fork. */
+  String recordsName() {
+    return inheritedRecords.isEmpty() ? cluster : inheritedRecords;
+  }
+}

@@ -72,9 +72,7 @@ final class Controllers {
     addresses = ofEnsemble.isEmpty() ? addresses : ofEnsemble;
     others.values().removeIf(heard -> tick - heard.tick > ABSENT_TICKS);
     // Only a leader's heartbeat says which jars are in use.
-    boolean hasJars =
-        others.values().stream().anyMatch(heard -> heard.controller.leader())
-            && node.jars.missing().isEmpty();
+    boolean hasJars = hearsALeader() && node.jars.missing().isEmpty();
     boolean voting = quorumParticipant.isVoting();
     joined |= voting && (leading || hasJars);
     // One that cannot catch up must be able to say why.
@@ -201,6 +199,10 @@ final class Controllers {
   private String ownProblem() {
     String problem = quorumParticipant.problem();
     return problem.isEmpty() ? node.recordProblem() : problem;
+  }
+
+  boolean hearsALeader() {
+    return others.values().stream().anyMatch(heard -> heard.controller.leader());
   }
 
   boolean hearsOthers() {

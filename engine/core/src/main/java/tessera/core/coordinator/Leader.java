@@ -52,6 +52,8 @@ import tessera.protocol.spi.Network.Connection;
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
   private static final int REVIEW_TICKS = 5;
+  private static final String MAY_BE_REPLACED =
+      ". It answers no reads, since another cluster may have been started from those records. If none has, and none will be before the store is back, run \"tessera accept-records\"";
 
   final Jobs jobs;
   final Revocations revocations;
@@ -158,7 +160,7 @@ final class Leader {
           directories,
           this::prompt);
       catalog.inherit();
-      jobs.inherit();
+      jobs.inherit(node.lastLed.nanosAgo());
       store.inherit(
           term.inherited(Membership.KEY, Membership.Recorded.class),
           next ->
@@ -374,6 +376,14 @@ final class Leader {
       client.accept(rollbackCheck.replyTo(request, halt.get()));
       return;
     }
+    if (LeadershipCheck.showsLatestData(request) && term.gate().mayHaveBeenReplaced()) {
+      client.accept(new Reply.NotLeader(term.gate().problem() + MAY_BE_REPLACED, List.of()));
+    } else {
+      catalog.unstored.admit(request, client, () -> tryDispatch(request, client));
+    }
+  }
+
+  private void tryDispatch(Request request, Consumer<Reply> client) {
     try {
       dispatch(request, client);
     } catch (RuntimeException bug) {
@@ -403,7 +413,10 @@ final class Leader {
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
       case Request.Call call -> jobRequests.call(call, client);
       case Request.GiveNotice(String worker) -> client.accept(drains.giveNotice(worker));
-      case Request.AcceptRecords _ -> client.accept(new Reply.Accepted());
+      case Request.AcceptRecords _ -> {
+        term.gate().waiveLease();
+        client.accept(new Reply.Accepted());
+      }
       case Request.Drain(String worker) -> drains.drain(worker, client);
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));

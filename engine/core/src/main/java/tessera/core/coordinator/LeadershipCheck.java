@@ -41,19 +41,24 @@ final class LeadershipCheck {
     };
   }
 
+  /** It asks the gate itself, since a leader that has halted its term must still say why. */
   private void answerOnceStored(Request request, Consumer<Reply> client, Reply reply) {
     needOf(request, reply)
         .ifPresentOrElse(
-            need -> term.await(need, () -> answer(client, reply)), () -> answer(client, reply));
+            need -> term.gate().await(need, () -> answer(client, reply)), () -> answer(client, reply));
   }
 
   /**
-   * What a reply needs of the cluster's store, if it confirms a change. An operator can cancel,
+   * What a reply needs of the cluster's store, if it confirms a change or shows data. An operator can cancel,
    * drain and revoke during an outage, and run jobs that have another store.
    */
   private Optional<Need> needOf(Request request, Reply reply) {
-    if (!(reply instanceof Reply.Accepted || reply instanceof Reply.Tables)) {
+    if (reply instanceof Reply.NotLeader || reply instanceof Reply.Busy) {
       return Optional.empty();
+    }
+    Optional<Need> toRead = Optional.of(Need.OWNED).filter(_ -> showsLatestData(request));
+    if (!(reply instanceof Reply.Accepted || reply instanceof Reply.Tables)) {
+      return toRead;
     }
     return switch (request) {
       case Request.Submit submit ->
@@ -70,7 +75,17 @@ final class LeadershipCheck {
           Optional.of(Need.STORED);
       case Request.Cancel _, Request.Resume _, Request.Revoke _, Request.ChangeToken _ ->
           Optional.of(Need.STORED_UNLESS_AWAY);
-      default -> Optional.empty();
+      default -> toRead;
+    };
+  }
+
+  /** Whether a cluster that has been replaced could give a stale answer. Versions never change. */
+  static boolean showsLatestData(Request request) {
+    return switch (request) {
+      case Request.Lookup lookup -> lookup.latestOnly();
+      case Request.ReadSegment _, Request.ReadTableFiles _, Request.LocateShard _ -> false;
+      case Request.Call _, Request.OfTables _, Request.OfKept _, Request.BackUp _ -> true;
+      default -> false;
     };
   }
 

@@ -21,6 +21,7 @@ import tessera.core.store.DatasetDirectory;
 import tessera.core.store.FileCopier.Place;
 import tessera.core.store.Manifest;
 import tessera.core.store.PathCheck;
+import tessera.core.store.StandInCopies;
 import tessera.core.store.Store;
 import tessera.core.store.StoreCopy;
 import tessera.core.store.StoreDirectories;
@@ -67,6 +68,8 @@ final class Restore extends BackupOperation {
   /** Its id becomes that of a restored job. */
   private final Dataset dataset;
 
+  private final StandInCopies standIns;
+
   /** Why the job's last admission failed, if a store was out of reach. */
   private String outage = "";
 
@@ -105,6 +108,7 @@ final class Restore extends BackupOperation {
     }
     otherBytes = encoded.length - (int) history.bytes();
     dataset = store.create();
+    standIns = new StandInCopies(dataset);
     Place destination =
         backup.subject() instanceof BackupContents.Job job
             ? Place.ofJob(dataset.id(), job.spec())
@@ -167,12 +171,14 @@ final class Restore extends BackupOperation {
     if (backup.subject() instanceof BackupContents.Job job) {
       Optional<String> directory =
           StoreLayout.checkpointOf(job.spec()).filter(_ -> backup.data().isPresent());
-      return saved.filter(
-          it -> directory.isEmpty() || copyToStore(it, directory.get(), job.spec().volumes()));
+      return directory.isEmpty()
+          ? standIns.addTo(saved)
+          : saved.filter(it -> copyToStore(it, directory.get(), job.spec().volumes()));
+    } else if (request.store().isEmpty()) {
+      return standIns.addTo(saved);
     }
     String directory = new StoreLayout(request.store(), origin()).kept(dataset.id());
-    return saved.filter(
-        it -> request.store().isEmpty() || copyToStore(it, directory, request.volumes()));
+    return saved.filter(it -> copyToStore(it, directory, request.volumes()));
   }
 
   /** Returns whether the store has it. {@code seen} is what the client saw on the way there. */
@@ -341,6 +347,7 @@ final class Restore extends BackupOperation {
   @Override
   void release() {
     super.release();
+    standIns.close();
     dataset.abandon();
     history = History.EMPTY;
   }

@@ -87,12 +87,13 @@ final class Takeover {
     var recordSettings =
         new RecordSettings(
             settings.cluster(),
-            settings.inheritedRecords(),
+            settings.recordsName(),
             settings.defaultStore(),
             settings.markedStore(),
             settings.stateDirectory(),
             author,
-            node.clock::now);
+            node.clock::now,
+            node.readLease);
     records = new RecordCheck(node.environment, metadata, recordSettings, node::lead);
     store = records.metadata();
     this.author = author;

@@ -2,6 +2,7 @@ package tessera.core.records;
 
 import java.util.Map;
 import java.util.Optional;
+import tessera.core.spi.FileStore;
 import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 
@@ -20,6 +21,10 @@ public record Place(
     Volumes volumes,
     long sinceTerm) {
   static final String KEY = "records-place";
+
+  RecordDirectory recordsIn(FileStore files) {
+    return new RecordDirectory(files, store, name);
+  }
 
   public static Optional<Place> in(Map<String, byte[]> entries) {
     return Optional.ofNullable(entries.get(KEY)).map(bytes -> Wire.decode(Place.class, bytes));

@@ -131,6 +131,7 @@ public final class RecordCheck {
   /** An operator has answered the {@link #doubt}. */
   public void accept() {
     overruled = rival();
+    log.waiveLease();
   }
 
   /** An owner of which only an operator can tell whether it or these controllers are to go on. */
@@ -177,10 +178,10 @@ public final class RecordCheck {
     boolean blank = Term.isBlank(log.entries());
     if (isReplaced()) {
       return "";
-    } else if (importing.isPresent() || isMarked() || (blank && !settings.inherited().isEmpty())) {
+    } else if (importing.isPresent() || isMarked() || (blank && settings.inheritsRecords())) {
       String why =
           importing
-              .map(RecordImport::failure)
+              .map(RecordImport::delay)
               .orElse(log.survey().isPresent() ? "it finds none there" : log.problem());
       return "is reading the cluster's records from "
           + settings.store().get()

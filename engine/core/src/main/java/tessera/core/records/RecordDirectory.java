@@ -11,6 +11,8 @@ import java.util.TreeMap;
 import tessera.core.metadata.Ancestry;
 import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
+import tessera.internal.volume.Volume;
+import tessera.protocol.Volumes;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Wire;
 import tessera.protocol.encoding.Bytes;
@@ -88,8 +90,23 @@ public record RecordDirectory(FileStore files, String store, String name) {
     files.makeDirectory(store + ROOT);
   }
 
-  boolean isInMarkedStore() throws IOException {
-    return files.describe(store + ROOT).isPresent();
+  /**
+   * For controllers without records: throws if the store may be a bare mount point, in which theirs
+   * would only seem to be absent. One that is on a network file system is none, but it may be
+   * another than was marked.
+   */
+  void requireStore(boolean wasMarked) throws IOException {
+    if (!store.startsWith("/") || files.describe(store + ROOT).isPresent()) {
+      return;
+    }
+    Map<String, Volume> above = Volumes.above(List.of(store), files.mounts()).byDirectory();
+    boolean isShared =
+        above.keySet().stream().max(String::compareTo).map(above::get).filter(Volume::shared).isPresent();
+    if (wasMarked || !isShared) {
+      throw new IOException(
+          "it finds no records directory in %s; mount it, or if it is a new store, run \"mkdir -p %1$s%s\""
+              .formatted(store, ROOT));
+    }
   }
 
   public String location() {

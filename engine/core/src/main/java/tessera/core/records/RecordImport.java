@@ -33,7 +33,7 @@ import tessera.protocol.Wire;
  * Runs on the event loop.
  *
  * <pre>
- * marked {@link #IMPORTING} --> fencing --the lease is over--> reading --> writing --> unmarked
+ * marked {@link #IMPORTING} --> fencing --any {@link ReadLease} is over--> reading --> writing --> unmarked
  * </pre>
  *
  * <p>Any leader that finds the mark begins again. Workers may have followed later writes, which
@@ -57,6 +57,9 @@ public final class RecordImport {
   private static final long SKIPPED_TERMS = 8;
 
   private static final long SKIPPED_REVISIONS = 1L << 32;
+  private static final String WAITING =
+      "it first waits %d s, until whoever had them has stopped answering reads"
+          .formatted(ReadLease.SUCCESSORS_WAIT.toSeconds());
   private static final int KEYS_AT_ONCE = 500;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final Logger LOG = LoggerFactory.getLogger(RecordImport.class);
@@ -67,7 +70,7 @@ public final class RecordImport {
   private final RecordSettings settings;
   private final Consumer<Map<String, byte[]>> done;
   private final Scope scope;
-  private String failure = "";
+  private String delay = "";
 
   RecordImport(
       Environment environment,
@@ -80,13 +83,13 @@ public final class RecordImport {
     this.records = records;
     this.settings = settings;
     this.done = done;
-    scope = new Scope(environment.scheduler(), thrown -> failure = thrown.message());
+    scope = new Scope(environment.scheduler(), thrown -> delay = thrown.message());
     scope.start("import-records", this::run);
   }
 
-  /** Why the last attempt failed, or empty. */
-  String failure() {
-    return failure;
+  /** What it waits for, or why the last attempt failed; or empty. */
+  String delay() {
+    return delay;
   }
 
   void close() {
@@ -109,13 +112,15 @@ public final class RecordImport {
           owner =
               Optional.of(
                   records.setOwner(settings.ownerAfter(Optional.of(last), metadata.term())));
-          scope.sleep(RecordLog.LEASE);
+          scope.post(() -> delay = WAITING);
+          scope.sleep(ReadLease.SUCCESSORS_WAIT);
+          scope.post(() -> delay = "");
         }
         scope.post(this::write, restored(owner.get()));
         return;
       } catch (IOException | UncheckedIOException e) {
         LOG.warn("cannot read the records in {}: {}", records.location(), e.toString());
-        scope.post(() -> failure = String.valueOf(e.getMessage()));
+        scope.post(() -> delay = String.valueOf(e.getMessage()));
         scope.sleep(RETRY_DELAY);
       }
     }

@@ -44,10 +44,11 @@ import tessera.protocol.Wire;
  *   `--the store has a rival, or later records--> closed
  * </pre>
  *
- * <p>Seeing itself as the owner gives a cluster a lease on reads, which a successor waits out.
+ * <p>Whatever passes the gate has seen this cluster as the owner within {@link #FRESH}, unless the
+ * store is away. Reads then go on for as long as the {@link ReadLease} lasts.
  */
 final class RecordLog implements MetadataStore, RecordGate {
-  static final Duration LEASE = Duration.ofSeconds(2);
+  private static final Duration FRESH = Duration.ofSeconds(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(RecordLog.class);
 
@@ -230,6 +231,17 @@ final class RecordLog implements MetadataStore, RecordGate {
         : "";
   }
 
+  @Override
+  public boolean mayHaveBeenReplaced() {
+    return copy.looking.isAway() && !copy.hasLeaseAt(environment.scheduler().nowNanos());
+  }
+
+  @Override
+  public void waiveLease() {
+    copy.leaseIsWaived = copy.looking.isAway();
+    advance();
+  }
+
   private void advance() {
     if (closed) {
       return;
@@ -258,9 +270,6 @@ final class RecordLog implements MetadataStore, RecordGate {
     final StoreRequests writing =
         new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
 
-    private final StoreRequests leaving =
-        new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
-
     Optional<Survey> survey = Optional.empty();
 
     /** The number of the last write that the store has, or 0. */
@@ -271,13 +280,14 @@ final class RecordLog implements MetadataStore, RecordGate {
 
     private final RecordDirectory records;
     private final Optional<Place> former = Place.in(entries);
+    private final Optional<FormerStore> elsewhere;
     private Optional<LogWriter> writer = Optional.empty();
 
     /** Present from when the place is recorded until the next survey. */
     private Optional<Owner> opened = Optional.empty();
 
     private Optional<Long> seenNanos = Optional.empty();
-    private boolean sawFormerOwner;
+    private boolean leaseIsWaived;
     private boolean placing;
     private boolean deleting;
     private boolean needsSnapshot;
@@ -291,6 +301,11 @@ final class RecordLog implements MetadataStore, RecordGate {
       this.store = store;
       name = nameIn(store);
       records = new RecordDirectory(environment.files(), store, name);
+      var leaving = new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
+      elsewhere =
+          former
+              .filter(it -> !it.store().equals(store))
+              .map(it -> new FormerStore(it.recordsIn(environment.files()), it.owner(), leaving));
     }
 
     /** Whether the cluster has no store, and owes none that it had a last look. */
@@ -299,7 +314,7 @@ final class RecordLog implements MetadataStore, RecordGate {
     }
 
     boolean meets(Waiter waiter) {
-      boolean isOwner = isSeenSince(waiter.sinceNanos - LEASE.toNanos()) && mayMoveHere();
+      boolean isOwner = isSeenSince(waiter.sinceNanos - FRESH.toNanos()) && mayMoveHere();
       boolean isStored = logged >= waiter.write || Term.isBlank(entries);
       return switch (waiter.need) {
         case STORED -> isOwner && isStored;
@@ -309,7 +324,16 @@ final class RecordLog implements MetadataStore, RecordGate {
                     || (writing.hasFailed() && writing.isAway() && logged >= Math.max(1, exposed)));
         case STORED_UNLESS_AWAY, CURRENT ->
             looking.isAway() || (isOwner && (isStored || writing.isAway()));
+        case OWNED -> isOwner || (looking.isAway() && hasLeaseAt(waiter.sinceNanos));
       };
+    }
+
+    /** Records that were never in this store cannot have been taken over there. */
+    boolean hasLeaseAt(long nanos) {
+      long since = nanos - ReadLease.LENGTH.toNanos();
+      return leaseIsWaived
+          || isSeenSince(since)
+          || place().map(it -> settings.lease().sawSince(records, it.owner(), since)).orElse(true);
     }
 
     private boolean isSeenSince(long nanos) {
@@ -322,7 +346,7 @@ final class RecordLog implements MetadataStore, RecordGate {
         return;
       }
       boolean doubted =
-          waiters.stream().anyMatch(each -> !isSeenSince(each.sinceNanos - LEASE.toNanos()));
+          waiters.stream().anyMatch(each -> !isSeenSince(each.sinceNanos - FRESH.toNanos()));
       if (looking.isReady()
           && (survey.isEmpty()
               || doubted
@@ -331,7 +355,7 @@ final class RecordLog implements MetadataStore, RecordGate {
         look();
       }
       if (!mayMoveHere()) {
-        lookAtFormerOwner();
+        left().orElseThrow().look(store.isEmpty(), listener);
         return;
       }
       if (!begun || survey.isEmpty() || placing || !writing.isReady() || Term.isBlank(entries)) {
@@ -359,49 +383,22 @@ final class RecordLog implements MetadataStore, RecordGate {
       auditTick = settings.ageTicks().getAsLong();
     }
 
-    /** The records in the store that the cluster had before this one. */
-    private Optional<RecordDirectory> left() {
-      return former
-          .filter(it -> !it.store().equals(store) && it.fork() == Fork.idIn(entries))
-          .map(it -> new RecordDirectory(environment.files(), it.store(), it.name()));
+    /** A fork leaves its original's records alone. */
+    private Optional<FormerStore> left() {
+      return elsewhere.filter(_ -> former.orElseThrow().fork() == Fork.idIn(entries));
     }
 
-    /**
-     * Another store, or none, must not lift a fence. But a cluster can leave one that is gone for
-     * good. A leader that has not begun answers only {@code status}.
-     */
+    /** A leader that has not begun answers only {@code status}. */
     private boolean mayMoveHere() {
-      return !begun || sawFormerOwner || leaving.isAway() || left().isEmpty();
+      return !begun || left().map(FormerStore::mayBeLeft).orElse(true);
     }
 
     private void leaveFormerStore() {
       if (!mayMoveHere()) {
-        lookAtFormerOwner();
+        left().orElseThrow().look(store.isEmpty(), listener);
       } else if (begun && former.isPresent() && !placing) {
         placing = true;
         RecordLog.this.write(Map.of(), Set.of(Place.KEY, RecordCheck.SUCCESSOR), () -> {});
-      }
-    }
-
-    private void lookAtFormerOwner() {
-      if (leaving.isReady()) {
-        RecordDirectory left = left().orElseThrow();
-        Owner own = former.orElseThrow().owner();
-        leaving.start(
-            "look-at-former-records",
-            () -> {
-              Optional<Owner> owner = left.owner();
-              if (store.isEmpty() && owner.equals(Optional.of(own))) {
-                // They would pass for the cluster's latest.
-                environment.files().delete(left.location());
-              }
-              return owner.filter(own::isBefore);
-            },
-            later -> {
-              sawFormerOwner = later.isEmpty();
-              listener.accept(new Survey(left, later, Optional.empty(), false));
-            },
-            () -> {});
       }
     }
 
@@ -414,7 +411,7 @@ final class RecordLog implements MetadataStore, RecordGate {
       Volumes volumes = place().map(Place::volumes).orElse(Volumes.NONE);
       Optional<Owner> expected = opened;
       boolean blank = Term.isBlank(entries);
-      boolean needsMark = store.equals(settings.markedStore()) && !entries.containsKey(Term.HEAD);
+      boolean mayBeErased = !entries.containsKey(Term.HEAD);
       looking.start(
           "look-at-records",
           () -> {
@@ -422,8 +419,8 @@ final class RecordLog implements MetadataStore, RecordGate {
             if (PathCheck.lacksMount(environment.files(), volumes, store)) {
               throw new IOException("it lacks the file system of " + store + "; mount it there");
             }
-            if (needsMark && !records.isInMarkedStore()) {
-              throw new IOException("it finds no records directory in " + store + "; mount it");
+            if (mayBeErased) {
+              records.requireStore(store.equals(settings.markedStore()));
             }
             Optional<Owner> owner = records.owner();
             return expected.isPresent() && expected.equals(owner)
@@ -446,6 +443,8 @@ final class RecordLog implements MetadataStore, RecordGate {
     }
 
     private void saw(long nanos) {
+      leaseIsWaived = false;
+      opened.ifPresent(owner -> settings.lease().saw(records, owner, nanos));
       if (!isSeenSince(nanos)) {
         seenNanos = Optional.of(nanos);
       }
@@ -497,6 +496,10 @@ final class RecordLog implements MetadataStore, RecordGate {
           "open-records",
           () -> {
             Volumes volumes = Volumes.above(List.of(store), environment.files().mounts());
+            // The mount may have gone since the survey.
+            if (!records.owner().equals(Optional.of(owner))) {
+              throw new IOException("the owner of " + records.location() + " has changed");
+            }
             return new Place(store, name, owner, fork, volumes, sinceTerm);
           },
           place -> {
@@ -588,16 +591,12 @@ final class RecordLog implements MetadataStore, RecordGate {
 
     /** Records that stayed in the cluster's former store would pass for its latest. */
     private void deleteBefore(String directory, long log) {
-      Optional<RecordDirectory> left = left();
       if (!deleting) {
         deleting = true;
         scope.start("delete-records", () -> records.deleteBefore(directory, log), this::deleted);
       }
-      if (left.isPresent()) {
-        scope.start(
-            "delete-former-records",
-            () -> left.get().deleteIfMoved(records, former.orElseThrow().owner()));
-      }
+      left()
+          .ifPresent(it -> scope.start("delete-former-records", () -> it.deleteIfMovedTo(records)));
     }
 
     private void deleted() {

@@ -10,7 +10,7 @@ import tessera.core.records.RecordDirectory.Owner;
  * How one controller finds its cluster's records in a store.
  *
  * @param cluster the cluster's id
- * @param inherited the name of the records that it was started from, or empty
+ * @param name that of its records, which is its id unless it was started from another's
  * @param store gives the cluster's store, or nothing, without blocking
  * @param markedStore a store that is known to have been {@linkplain RecordDirectory#mark marked}
  * @param author a number that no other term has had
@@ -18,19 +18,20 @@ import tessera.core.records.RecordDirectory.Owner;
  */
 public record RecordSettings(
     String cluster,
-    String inherited,
+    String name,
     Supplier<String> store,
     String markedStore,
     String stateDirectory,
     long author,
-    LongSupplier ageTicks) {
+    LongSupplier ageTicks,
+    ReadLease lease) {
   /** The owner that a leader becomes. In one generation it outranks those that it has deposed. */
   Owner ownerAfter(Optional<Owner> last, long term) {
     long claim = term << Integer.SIZE | Partitioner.mix(author) >>> Integer.SIZE;
     return Owner.after(last, claim, cluster);
   }
 
-  String name() {
-    return inherited.isEmpty() ? cluster : inherited;
+  boolean inheritsRecords() {
+    return !name.equals(cluster);
   }
 }

@@ -10,7 +10,7 @@ public interface RecordGate {
 
   /**
    * What an action waits for. All wait until the store has been seen to belong to this cluster,
-   * except that the last two go on without a store that fails or is silent.
+   * except that the last three go on without a store that fails or is silent.
    */
   enum Need {
     /** To confirm something: the store has every write that is done by now. */
@@ -27,7 +27,13 @@ public interface RecordGate {
     STORED_UNLESS_AWAY,
 
     /** To answer a read: the store has the exposed writes. */
-    CURRENT
+    CURRENT,
+
+    /**
+     * To show a client what a successor may have changed: nothing more, but without the store it
+     * goes on only while the cluster's lease lasts.
+     */
+    OWNED
   }
 
   /** Runs the action once the need is met, perhaps at once, and never after the term. */
@@ -45,6 +51,14 @@ public interface RecordGate {
   default boolean hasInherited() {
     return true;
   }
+
+  /** Whether the store has been away for so long that {@link Need#OWNED} waits for it. */
+  default boolean mayHaveBeenReplaced() {
+    return false;
+  }
+
+  /** Takes an operator's word that it has not been, until the store is back or the term ends. */
+  default void waiveLease() {}
 
   /** Why the records are not getting into the store, or empty. */
   default String problem() {

@@ -447,7 +447,11 @@ public final class Dataset {
   /** Begins to copy those of a manifest's new files that are not safe. One runs at a time. */
   public TopUp topUp(Manifest written) {
     store.beforeSaving();
-    topUp = Optional.of(new TopUp(store, this, written));
+    return topUp(written, file -> file.name().checkpoint() == written.id());
+  }
+
+  TopUp topUp(Manifest manifest, Predicate<Manifest.SavedFile> isNew) {
+    topUp = Optional.of(new TopUp(store, this, manifest, isNew));
     return topUp.get();
   }
 

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.core.health.Patience;
 import tessera.core.store.CopyScheduler.Copy;
@@ -39,14 +40,11 @@ public final class TopUp {
   /**
    * The caller keeps the manifest's files from being deleted, and the result's before it closes.
    */
-  TopUp(Store store, Dataset dataset, Manifest manifest) {
+  TopUp(Store store, Dataset dataset, Manifest manifest, Predicate<SavedFile> isNew) {
     this.store = store;
     this.dataset = dataset;
     this.manifest = manifest;
-    files =
-        manifest.files().stream()
-            .filter(file -> file.name().checkpoint() == manifest.id() && !file.holders().isEmpty())
-            .toList();
+    files = manifest.files().stream().filter(isNew).filter(it -> !it.holders().isEmpty()).toList();
     begunTick = store.clock.now();
   }
 
@@ -149,7 +147,9 @@ public final class TopUp {
       lacksDisks |=
           copy.failedWrites() >= WRITE_ATTEMPTS
               && store.clock.now() - begunTick > Patience.RESULT_TICKS;
-      dataset.releaseUnneeded();
+      if (dataset.hasOwner() || dataset.isPinned()) {
+        dataset.releaseUnneeded();
+      }
     }
   }
 }

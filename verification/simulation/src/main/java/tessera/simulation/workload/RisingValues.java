@@ -106,9 +106,7 @@ public final class RisingValues {
     publish();
   }
 
-  /** A cluster that cannot reach its store cannot learn that it has been replaced. */
   public void storeFails() {
-    reading &= !replaced;
     metOutage = true;
   }
 
@@ -200,12 +198,6 @@ public final class RisingValues {
     }
   }
 
-  private void check(String value, long least, long found) {
-    if (reading || !replaced) {
-      invariant.read(cluster.id(), value, least, found);
-    }
-  }
-
   private void readCounter(int key, LongConsumer found, Runnable then) {
     long least = invariant.least("counter " + key);
     long seen = invariant.mostSeen("counter " + key);
@@ -213,10 +205,8 @@ public final class RisingValues {
         new TableRequest.Get(key),
         reply -> {
           long value = reply instanceof TableReply.Value(long number) ? number : 0;
-          check("counter " + key, least, value);
-          if (reading || !replaced) {
-            invariant.seen(cluster.id(), "counter " + key, seen, value);
-          }
+          invariant.read(cluster.id(), "counter " + key, least, value);
+          invariant.seen(cluster.id(), "counter " + key, seen, value);
           found.accept(value);
         },
         then);
@@ -228,10 +218,10 @@ public final class RisingValues {
         new Request.DescribeTable(name),
         reply -> {
           if (reply instanceof Reply.Tables(List<TableInfo> versions)) {
-            check(name, least, versions.getFirst().rows());
+            invariant.read(cluster.id(), name, least, versions.getFirst().rows());
             found.accept(versions.getFirst());
           } else if (reply.toString().contains(TableInfo.noSuchTable(name))) {
-            check(name, least, 0);
+            invariant.read(cluster.id(), name, least, 0);
           }
           then.run();
         });

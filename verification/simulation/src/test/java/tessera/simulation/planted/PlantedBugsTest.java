@@ -316,6 +316,13 @@ class PlantedBugsTest {
               "ConfirmedOutlivesTheCluster",
               Simulation.FIRST_LOST_CLUSTER_SEED),
           new PlantedBug(
+              "a cluster that begins before the lease of the one that it replaces is over",
+              "core/records/RecordImport",
+              "scope.sleep(ReadLease.SUCCESSORS_WAIT);",
+              "scope.sleep(RETRY_DELAY);",
+              "ConfirmedOutlivesTheCluster",
+              Simulation.FIRST_LOST_CLUSTER_SEED),
+          new PlantedBug(
               "earlier leaders' records that stay in the store",
               "core/records/RecordDirectory",
               "if (term.name().compareTo(own) < 0) {",

@@ -45,7 +45,7 @@ import tessera.protocol.spi.Scheduler;
  *
  * <p>A staged version is not recorded, so a new leader removes it. A version's files never change,
  * which is why a reader that names its version can never see a mixture. Readers see a change of
- * state only once it is durable.
+ * state only once it is durable, and the cluster's store has it: see {@link UnstoredNames}.
  */
 public final class Catalog {
   private static final String NAMES = "table-names";
@@ -127,6 +127,7 @@ public final class Catalog {
       implements Staged {}
 
   public final KeptInputs keptInputs;
+  public final UnstoredNames unstored;
   public final JobResults results = new JobResults(this);
 
   private final Term term;
@@ -153,6 +154,7 @@ public final class Catalog {
     this.term = term;
     this.clock = clock;
     this.store = store;
+    unstored = new UnstoredNames(term);
     keptInputs = new KeptInputs(this, term, scheduler::unixMillis);
   }
 
@@ -161,6 +163,7 @@ public final class Catalog {
     recorded = term.inherited(NAMES, Names.class).orElse(recorded);
     intended = recorded;
     keptInputs.inherit();
+    unstored.inherit();
     for (var contents :
         term.inheritedUnder(TableVersion.CONTENTS, TableVersion.Contents.class).values()) {
       long id = contents.info().version();
@@ -361,8 +364,15 @@ public final class Catalog {
   }
 
   private Term.Changes rename(Names next, Term.Changes changes) {
+    Names before = intended;
     intended = next;
-    return changes.put(NAMES, Names.class, next).then(() -> recorded = next);
+    changes.put(NAMES, Names.class, next).then(() -> recorded = next);
+    Stream.concat(before.latest.keySet().stream(), next.latest.keySet().stream())
+        .distinct()
+        .filter(name -> !before.keptOf(name).equals(next.keptOf(name)))
+        .sorted()
+        .forEach(name -> unstored.add(name, changes));
+    return changes;
   }
 
   /** The version that a reader who starts now gets. */

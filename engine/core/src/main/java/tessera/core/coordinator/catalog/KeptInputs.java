@@ -407,8 +407,12 @@ public final class KeptInputs {
   private Term.Changes set(String name, Entry entry, Term.Changes changes) {
     Entries next = new Entries(new TreeMap<>(intended.byName));
     next.byName.compute(name, (_, _) -> entry.live.containsKey(BASE) ? entry : null);
+    changes.put(KEY, Entries.class, next).then(() -> recorded = next);
+    if (!next.of(name).live.equals(intended.of(name).live)) {
+      catalog.unstored.add(name, changes);
+    }
     intended = next;
-    return changes.put(KEY, Entries.class, next).then(() -> recorded = next);
+    return changes;
   }
 
   private static Map<String, Long> pinned(String name, JobMetadata job) {

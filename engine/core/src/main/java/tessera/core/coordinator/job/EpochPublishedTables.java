@@ -70,6 +70,15 @@ final class EpochPublishedTables {
     this.metadata = metadata;
   }
 
+  /** Opens a table or graph once the cluster's store has what its name stands for. */
+  void onceStored(String name, Scope scope, Runnable open) {
+    if (catalog.unstored.contains(name)) {
+      catalog.unstored.await(name, () -> scope.post(() -> onceStored(name, scope, open)));
+    } else {
+      open.run();
+    }
+  }
+
   /**
    * Pins the version that the job is to read, so that it is kept. Nothing waits for that write,
    * because it comes before any write that could depend on it, and before any that could remove the
@@ -101,7 +110,9 @@ final class EpochPublishedTables {
    * the driver must open them all again.
    */
   boolean closeFollowedIfOutdated() {
-    boolean outdated = followed.stream().anyMatch(name -> !isPinnedToLatest(name));
+    boolean outdated = 
+        followed.stream().anyMatch(name -> !isPinnedToLatest(name))
+            && followed.stream().noneMatch(catalog.unstored::contains);
     if (outdated) {
       followed.clear();
     }

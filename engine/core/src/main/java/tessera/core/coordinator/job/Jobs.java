@@ -78,14 +78,15 @@ public final class Jobs {
     storageCleanup = new StorageCleanup(environment, term, store);
   }
 
-  public void inherit() {
+  /** This controller has known of no leader for so long. */
+  public void inherit(long unledNanos) {
     JobMetadata.inherited(term, environment.scheduler())
         .forEach(
             metadata ->
                 add(
                     metadata,
                     "a new controller took over",
-                    since -> leaderlessNanos(metadata, since)));
+                    since -> leaderlessNanos(metadata, since, unledNanos)));
     storageCleanup.inherit();
   }
 
@@ -100,9 +101,10 @@ public final class Jobs {
 
   /**
    * Since a term. Each gap is as the worker saw it that was without a leader for the least time. If
-   * all have restarted too, the date of the job's last event tells, unless it may have been idle.
+   * all have restarted too, the date of the job's last event tells. A serving job may have been idle
+   * since, so it counts no more than this controller has seen.
    */
-  private long leaderlessNanos(JobMetadata job, long sinceTerm) {
+  private long leaderlessNanos(JobMetadata job, long sinceTerm, long unledNanos) {
     Map<Long, Long> millis = new TreeMap<>();
     failureDetector.heartbeats().stream()
         .flatMap(each -> each.leaderlessMillis().entrySet().stream())
@@ -110,9 +112,10 @@ public final class Jobs {
         .forEach(gap -> millis.merge(gap.getKey(), gap.getValue(), Math::min));
     long nextTerm = job.events.firstTermAfter(sinceTerm);
     boolean firstIsTimed = millis.keySet().stream().anyMatch(each -> each <= nextTerm);
-    return !firstIsTimed && !job.job().serves()
-        ? job.events.outageNanos()
-        : millis.values().stream().mapToLong(each -> each * 1_000_000).sum();
+    if (firstIsTimed) {
+      return millis.values().stream().mapToLong(each -> each * 1_000_000).sum();
+    }
+    return Math.min(job.events.outageNanos(), job.job().serves() ? unledNanos : Long.MAX_VALUE);
   }
 
   private JobRun add(JobMetadata metadata, String cause, LongUnaryOperator leaderlessNanos) {
