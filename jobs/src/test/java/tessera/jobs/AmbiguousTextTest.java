@@ -140,7 +140,8 @@ class AmbiguousTextTest {
     String[] ids = line.split(" ", 2);
     tester.file("links", "a " + ids[0] + "\n").file("moved", line + "\n");
 
-    assertThat(rank("links --ids text --no-header --redirects moved").byKey()).containsOnlyKeys("a", ids[1]);
+    assertThat(rank("links --ids text --no-header --redirects moved").byKey())
+        .containsOnlyKeys("a", ids[1]);
   }
 
   @ParameterizedTest
@@ -171,7 +172,8 @@ class AmbiguousTextTest {
   void firstRedirectMayLeadFromASourceToATarget() {
     tester.file("links", "a Source_code\n").file("moved", "Source_code Target_code\n");
 
-    assertThat(rank("links --ids text --no-header --redirects moved").byKey()).containsKey("Target_code");
+    assertThat(rank("links --ids text --no-header --redirects moved").byKey())
+        .containsKey("Target_code");
   }
 
   @Test

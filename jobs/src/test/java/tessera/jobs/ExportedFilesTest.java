@@ -198,7 +198,8 @@ class ExportedFilesTest {
         .file("part-00000.txt", "a\n\"s#x\"\n")
         .file("plain", "a\ns#x\n");
 
-    assertThat(rankWords("links --seeds part-00000.txt")).isEqualTo(rankWords("links --seeds plain"));
+    assertThat(rankWords("links --seeds part-00000.txt"))
+        .isEqualTo(rankWords("links --seeds plain"));
   }
 
   @ParameterizedTest

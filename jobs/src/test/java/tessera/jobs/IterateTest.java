@@ -264,7 +264,7 @@ class IterateTest {
     assertThat(
             run(
                     "--ids text",
-"--no-header",
+                    "--no-header",
                     "--state off=out_degree - mean(out_degree)",
                     "--state z=off ** 2 / sum(off ** 2) * 3",
                     "--state range=max(off) - min(off) + edge_count + (id == 'b')",

@@ -105,7 +105,8 @@ class ListsOfIdsTest {
   void aSeedOrAnEarlierRankMayLookLikeAComment() {
     tester.file("links", "a #top\n").file("seeds", "# the seeds\n#top\n");
     tester.file("ranks", "#id rank\n#top 0.9\na 0.1\n");
-    assertThat(rank("links --ids text --no-header --seeds seeds").byKey()).containsEntry("a", "0.0");
+    assertThat(rank("links --ids text --no-header --seeds seeds").byKey())
+        .containsEntry("a", "0.0");
     assertThat(rank("links --ids text --no-header --start ranks").notes())
         .anyMatch(note -> note.contains("0 of 2 pages are new"));
   }
@@ -124,7 +125,8 @@ class ListsOfIdsTest {
         .hasMessageContainingAll("#top", "--comment");
     assertThat(rank(input + " --ids text --no-header --comment %").byKey())
         .containsKeys("a", "b", "#top");
-    assertThat(rank(input + " --ids text --no-header --comment #").byKey()).containsOnlyKeys("a", "b");
+    assertThat(rank(input + " --ids text --no-header --comment #").byKey())
+        .containsOnlyKeys("a", "b");
   }
 
   @ParameterizedTest

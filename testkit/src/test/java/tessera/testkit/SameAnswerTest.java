@@ -125,7 +125,8 @@ class SameAnswerTest {
         };
     JobTester tester = new JobTester().crashRuns(0).file("links", "a ?\n");
 
-    assertThat(tester.run(() -> job, "--input", "links", "--ids", "text", "--no-header").rounds()).isOne();
+    assertThat(tester.run(() -> job, "--input", "links", "--ids", "text", "--no-header").rounds())
+        .isOne();
   }
 
   @Test

@@ -58,7 +58,9 @@ final class InitCommand implements Action {
         store.applyTo(
             ClusterDirectory.create(directory, controllers, zookeeper, validity.duration),
             inheritance);
-    if (inheritance.isEmpty() && cluster.store().startsWith("/") && cluster.markedStore().isEmpty()) {
+    if (inheritance.isEmpty()
+        && cluster.store().startsWith("/")
+        && cluster.markedStore().isEmpty()) {
       System.err.printf(
           "This machine cannot use %s. Unless that is on a network file system, the controllers wait until you run \"mkdir -p %1$s/records\" where it is mounted.%n",
           cluster.store());

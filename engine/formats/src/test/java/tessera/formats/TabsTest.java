@@ -140,10 +140,14 @@ class TabsTest {
   void columnsThatMayBeBetweenTabsOrBlanksAreRefused() throws IOException {
     OneFile text = file("a>b 2~c>d");
 
-    assertThatThrownBy(() -> Read.texts(text, Read.input("part-0", "--columns=0,1", "--no-header"), 100))
+    assertThatThrownBy(
+            () -> Read.texts(text, Read.input("part-0", "--columns=0,1", "--no-header"), 100))
         .hasMessageContaining("--separator tab");
     assertThat(
-            Read.texts(text, Read.input("part-0", "--columns=0,1", "--no-header", "--separator=space"), 100)
+            Read.texts(
+                    text,
+                    Read.input("part-0", "--columns=0,1", "--no-header", "--separator=space"),
+                    100)
                 .lines())
         .containsExactly("a|b|1.0", "c|d|1.0");
     assertThat(

@@ -8,9 +8,9 @@ import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 
 /**
- * The date at which this controller last knew of a leader. It is kept on its disk, so that an outage
- * can be timed in which every node restarted. It is only reported, and no safety rule reads it. Runs
- * on the event loop.
+ * The date at which this controller last knew of a leader. It is kept on its disk, so that an
+ * outage can be timed in which every node restarted. It is only reported, and no safety rule reads
+ * it. Runs on the event loop.
  */
 final class LastLed {
   private static final int WRITE_TICKS = 2 * Ticks.PER_SECOND;

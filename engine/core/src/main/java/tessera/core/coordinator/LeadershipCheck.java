@@ -45,12 +45,13 @@ final class LeadershipCheck {
   private void answerOnceStored(Request request, Consumer<Reply> client, Reply reply) {
     needOf(request, reply)
         .ifPresentOrElse(
-            need -> term.gate().await(need, () -> answer(client, reply)), () -> answer(client, reply));
+            need -> term.gate().await(need, () -> answer(client, reply)),
+            () -> answer(client, reply));
   }
 
   /**
-   * What a reply needs of the cluster's store, if it confirms a change or shows data. An operator can cancel,
-   * drain and revoke during an outage, and run jobs that have another store.
+   * What a reply needs of the cluster's store, if it confirms a change or shows data. An operator
+   * can cancel, drain and revoke during an outage, and run jobs that have another store.
    */
   private Optional<Need> needOf(Request request, Reply reply) {
     if (reply instanceof Reply.NotLeader || reply instanceof Reply.Busy) {

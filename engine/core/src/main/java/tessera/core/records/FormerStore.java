@@ -7,9 +7,9 @@ import tessera.core.records.RecordDirectory.Owner;
 import tessera.core.records.RecordLog.Survey;
 
 /**
- * The records in the store that a cluster had before its present one, or before it had none. Another
- * store must not lift a fence, so they get a last look. But a cluster can leave a store that is gone
- * for good. Runs on the event loop.
+ * The records in the store that a cluster had before its present one, or before it had none.
+ * Another store must not lift a fence, so they get a last look. But a cluster can leave a store
+ * that is gone for good. Runs on the event loop.
  */
 final class FormerStore {
   private final RecordDirectory records;

@@ -12,8 +12,8 @@ import tessera.core.metadata.Ancestry;
 import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
 import tessera.internal.volume.Volume;
-import tessera.protocol.Volumes;
 import tessera.protocol.Message.MetadataVersion;
+import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
 import tessera.protocol.encoding.Bytes;
 import tessera.protocol.encoding.VersionedFile;
@@ -101,7 +101,11 @@ public record RecordDirectory(FileStore files, String store, String name) {
     }
     Map<String, Volume> above = Volumes.above(List.of(store), files.mounts()).byDirectory();
     boolean isShared =
-        above.keySet().stream().max(String::compareTo).map(above::get).filter(Volume::shared).isPresent();
+        above.keySet().stream()
+            .max(String::compareTo)
+            .map(above::get)
+            .filter(Volume::shared)
+            .isPresent();
     if (wasMarked || !isShared) {
       throw new IOException(
           "it finds no records directory in %s; mount it, or if it is a new store, run \"mkdir -p %1$s%s\""

@@ -29,7 +29,8 @@ public final class StandInCopies {
       return onWorkers;
     }
     if (attempt.isEmpty()) {
-      attempt = Optional.of(new Attempt(onWorkers.get(), dataset.topUp(onWorkers.get(), _ -> true)));
+      attempt =
+          Optional.of(new Attempt(onWorkers.get(), dataset.topUp(onWorkers.get(), _ -> true)));
       attempt.get().topUp.askControllers();
     }
     return attempt.get().topUp.advance().map(onWorkers.get()::relocated);

@@ -3,7 +3,6 @@ package tessera.formats.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;

@@ -123,8 +123,8 @@ record Doubts(
   }
 
   /**
-   * Whether {@code a<TAB>b 1} may be a link with a weight, as well as one to {@code b 1}. No option,
-   * header or suffix has said that only tabs separate.
+   * Whether {@code a<TAB>b 1} may be a link with a weight, as well as one to {@code b 1}. No
+   * option, header or suffix has said that only tabs separate.
    */
   static boolean mayHaveSpacedWeights(Dialect dialect, Content content, FileInput settings) {
     return dialect.splitting() == Dialect.Splitting.TABS_IF_ANY
@@ -238,7 +238,8 @@ record Doubts(
         && String.join("", names).chars().noneMatch(Character::isDigit)) {
       return true;
     }
-    // Hive writes no header, and ids are often numbered. There it takes words that do not come again.
+    // Hive writes no header, and ids are often numbered. There it takes words that do not come
+    // again.
     if ((delimited && dialect.separator() == '\t')
         || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord))) {
       return later.stream().flatMap(List::stream).noneMatch(names::contains);

@@ -13,9 +13,9 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request;
 
 /**
- * The tables and kept graphs with a publication, rollback or drop that the cluster's store may lack.
- * A cluster that started from the store would undo it, so nobody learns meanwhile what these names
- * stand for. Runs on the event loop.
+ * The tables and kept graphs with a publication, rollback or drop that the cluster's store may
+ * lack. A cluster that started from the store would undo it, so nobody learns meanwhile what these
+ * names stand for. Runs on the event loop.
  *
  * <p>The names are recorded with their changes, so that a leader which is elected during an outage
  * answers for the others.

@@ -209,9 +209,15 @@ final class Epoch {
         restoreEarly();
       }
       case DriverMessage.OpenTable open ->
-          tables.onceStored(open.name(), barrier.scope, () -> send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest()))));
+          tables.onceStored(
+              open.name(),
+              barrier.scope,
+              () -> send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest()))));
       case DriverMessage.OpenKept(var need) ->
-          tables.onceStored(need.name(), barrier.scope, () -> send(new DriverMessage.KeptOpened(tables.open(need, plan.members()))));
+          tables.onceStored(
+              need.name(),
+              barrier.scope,
+              () -> send(new DriverMessage.KeptOpened(tables.open(need, plan.members()))));
       case DriverMessage.WriteKept kept -> tables.write(kept, barrier, this::stepDone);
       case DriverMessage.Listed listed -> {
         metadata.listing.record(listed.summary(), listed.pages());

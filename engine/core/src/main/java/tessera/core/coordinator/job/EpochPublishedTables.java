@@ -110,7 +110,7 @@ final class EpochPublishedTables {
    * the driver must open them all again.
    */
   boolean closeFollowedIfOutdated() {
-    boolean outdated = 
+    boolean outdated =
         followed.stream().anyMatch(name -> !isPinnedToLatest(name))
             && followed.stream().noneMatch(catalog.unstored::contains);
     if (outdated) {

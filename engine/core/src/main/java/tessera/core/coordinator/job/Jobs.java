@@ -101,8 +101,8 @@ public final class Jobs {
 
   /**
    * Since a term. Each gap is as the worker saw it that was without a leader for the least time. If
-   * all have restarted too, the date of the job's last event tells. A serving job may have been idle
-   * since, so it counts no more than this controller has seen.
+   * all have restarted too, the date of the job's last event tells. A serving job may have been
+   * idle since, so it counts no more than this controller has seen.
    */
   private long leaderlessNanos(JobMetadata job, long sinceTerm, long unledNanos) {
     Map<Long, Long> millis = new TreeMap<>();
