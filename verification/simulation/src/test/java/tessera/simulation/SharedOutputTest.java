@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -18,21 +18,25 @@ import tessera.api.Merge;
 import tessera.api.Output;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
+import tessera.protocol.JobSpec;
 import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.Lines;
 import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Disk;
+import tessera.testkit.world.Latencies;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
+import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
 /** Workers write each other's parts of an output, and have its names at hand. */
 class SharedOutputTest {
   private static final int WORKERS = 10;
   private static final int PARTS = 12 * WORKERS;
-  private static final int PAGES = 6000;
 
-  private final List<String> urls = urls();
+  private List<String> urls = urls(6000);
   private final List<Cluster> clusters = new ArrayList<>();
 
   /** Who has made each part durable, in order. */
@@ -41,6 +45,7 @@ class SharedOutputTest {
   private int rounds = 1;
   private long slowNanos = SECOND;
   private boolean followsEdges;
+  private String store = "";
   private Consumer<Cluster> inSecondRound = _ -> {};
 
   @Test
@@ -97,6 +102,42 @@ class SharedOutputTest {
     assertThat(bytes).isLessThan(100_000);
   }
 
+  @Test
+  void namesOfAWorkerThatAnswersSlowlyComeFromTheStore() {
+    urls = urls(150_000);
+    slowNanos = 60 * SECOND;
+    long withoutStore = bytesOfNamesFromTheSlowWorker();
+    store = World.SHARED + "/store";
+
+    assertThat(bytesOfNamesFromTheSlowWorker()).isLessThan(withoutStore / 2);
+  }
+
+  private long bytesOfNamesFromTheSlowWorker() {
+    clusters.clear();
+    writers.clear();
+    long[] sent = {0};
+    SingleJobRun.Ending ending =
+        run(
+            (cluster, _) -> {
+              if (writers.size() == 1) {
+                slow().delayTasks("answer", 2 * SECOND / 3);
+                Observer counter = countingLargeFramesOf(slow(), sent);
+                cluster.world().eventQueue().after(0, () -> world().addObserver(counter));
+              }
+            });
+    assertThat(values(ending, "fault", "cause")).isEmpty();
+    return sent[0];
+  }
+
+  private static Observer countingLargeFramesOf(Machine sender, long[] bytes) {
+    return new Observer() {
+      @Override
+      public void sent(Machine from, Machine to, ByteBuffer frame) {
+        bytes[0] += from.equals(sender) && frame.remaining() > 1000 ? frame.remaining() : 0;
+      }
+    };
+  }
+
   private Machine slow() {
     return clusters.getFirst().workers().get(4);
   }
@@ -149,17 +190,27 @@ class SharedOutputTest {
 
   private SingleJobRun.Ending run(BiConsumer<Cluster, Machine> onPart) {
     StringBuilder edges = new StringBuilder();
-    for (int page = 0; page < PAGES; page++) {
-      edges.append(urls.get(page)).append(' ').append(urls.get((page + 1) % PAGES)).append('\n');
+    for (int page = 0; page < urls.size(); page++) {
+      edges
+          .append(urls.get(page))
+          .append(' ')
+          .append(urls.get((page + 1) % urls.size()))
+          .append('\n');
     }
     String input = World.SHARED + "/edges";
-    SingleJobRun.Ending ending =
-        new SingleJobRun(
-                this::job,
-                List.of("--input", input, "--ids=text"),
-                Map.of(input, edges.toString().getBytes(UTF_8)))
-            .run(WORKERS, PARTS, 1, stage -> watch(stage.cluster(), onPart))
-            .requireDone();
+    SingleJobRun.Ending ending;
+    try (World world = new World(new SeededRandom(1), Latencies.USUAL)) {
+      Cluster cluster = new Cluster(world, ClusterShape.plain(WORKERS));
+      world.shared().put(input, edges.toString().getBytes(UTF_8));
+      cluster.offer("job", this::job);
+      List<String> options = List.of("--input", input, "--ids=text");
+      JobSpec spec =
+          SingleJobRun.submission(cluster, "job", options, SingleJobRun.OUTPUT, PARTS).spec();
+      watch(cluster, onPart);
+      ending =
+          SingleJobRun.runToEnd(world, new Submission(cluster, spec.withStore(store)))
+              .requireDone();
+    }
     assertThat(Lines.ofParts(ending.files()).stream().sorted().toList())
         .isEqualTo(urls.stream().map(url -> url + " " + rounds).sorted().toList());
     return ending;
@@ -188,9 +239,9 @@ class SharedOutputTest {
         .toList();
   }
 
-  private static List<String> urls() {
+  private static List<String> urls(int pages) {
     Random random = new Random(1);
-    return IntStream.range(0, PAGES)
+    return IntStream.range(0, pages)
         .mapToObj(
             page ->
                 "https://site"

@@ -1,7 +1,6 @@
 package tessera.core.stage;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -65,23 +64,33 @@ public final class ResultCopies {
   }
 
   public List<Offer> offers() {
-    List<Offer> offers = new ArrayList<>();
     synchronized (results) {
-      for (Holding held : results.holdings(Stages.NOBODY)) {
-        List<Block> blocks = results.get(held.stage(), held.task()).blocks();
-        long bytes = blocks.stream().mapToLong(block -> block.bytes().length()).sum();
-        offers.add(
-            new Offer(
-                held.stage(),
-                held.task(),
-                bytes,
-                held.nanos() > 0 && runner.lastingStages.contains(held.stage()),
-                Optional.ofNullable(sources.get(new Key(held.stage(), held.task()))),
-                runner.store.flatMap(
-                    store -> store.locationOf(held.stage(), held.task(), blocks))));
-      }
+      return results.holdings(Stages.NOBODY).stream()
+          .map(held -> offerOf(held.stage(), held.task()))
+          .toList();
     }
-    return offers;
+  }
+
+  /** Of a result that is here. */
+  public Offer offerOf(long stage, int task) {
+    Result result = results.get(stage, task);
+    List<Block> blocks = result.blocks();
+    return new Offer(
+        stage,
+        task,
+        blocks.stream().mapToLong(block -> block.bytes().length()).sum(),
+        Holding.of(stage, task, Stages.NOBODY, result).nanos() > 0
+            && runner.lastingStages.contains(stage),
+        Optional.ofNullable(sources.get(new Key(stage, task))),
+        runner.store.flatMap(store -> store.locationOf(stage, task, blocks)));
+  }
+
+  /** Copies another worker's result from the store if need be, and says whether it is here now. */
+  public boolean download(Offer offer, TaskThread thread) {
+    if (results.find(offer.stage, offer.task).isEmpty()) {
+      runner.store.ifPresent(store -> store.downloadBesideSteps(ifRoomFor(List.of(offer)), thread));
+    }
+    return results.find(offer.stage, offer.task).isPresent();
   }
 
   /** Asks a giver what it has. */

@@ -62,6 +62,10 @@ public final class HadoopSettings {
    */
   private static final Logger RPC_CLIENT = Logger.getLogger("org.apache.hadoop.ipc.Client");
 
+  /** It logs the stack of every read that is given up while it connects. */
+  private static final Logger BLOCK_READERS =
+      Logger.getLogger("org.apache.hadoop.hdfs.client.impl.BlockReaderFactory");
+
   private HadoopSettings() {}
 
   /**
@@ -77,6 +81,7 @@ public final class HadoopSettings {
   static Configuration load(Optional<Path> site, boolean onlyForHdfs) throws IOException {
     NATIVE_CODE.setLevel(Level.SEVERE);
     RPC_CLIENT.setLevel(Level.SEVERE);
+    BLOCK_READERS.setLevel(Level.SEVERE);
     Configuration defaults = new Configuration(false);
     DEFAULTS.forEach(defaults::set);
     Configuration settings = new HdfsConfiguration(site.isPresent() || !onlyForHdfs);

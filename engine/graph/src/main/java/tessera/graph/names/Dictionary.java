@@ -50,6 +50,9 @@ final class Dictionary {
   /** Sends a request to the worker that holds its bucket. */
   interface Holders {
     CompletableFuture<byte[]> ask(int worker, DictionaryServer.Request request);
+
+    /** A thread that reads names in order has waited so long for that worker. */
+    default void waited(int worker, long nanos) {}
   }
 
   /** An id that has no name. */
@@ -133,6 +136,14 @@ final class Dictionary {
       }
     }
     return ids;
+  }
+
+  /** Waits for the answer to a request for a window of a bucket. */
+  byte[] awaitWindow(int bucket, CompletableFuture<byte[]> answer) {
+    long startNanos = thread.nowNanos();
+    byte[] bytes = thread.await(answer);
+    holders.waited(layout.holders[bucket], thread.nowNanos() - startNanos);
+    return bytes;
   }
 
   CompletableFuture<byte[]> ask(int bucket, Question question) {

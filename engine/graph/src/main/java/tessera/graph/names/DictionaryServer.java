@@ -10,6 +10,7 @@ import java.util.function.IntConsumer;
 import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
+import tessera.core.stage.ResultCopies;
 import tessera.core.stage.StageRunner;
 import tessera.graph.ids.Bits;
 import tessera.internal.ByteSink;
@@ -34,6 +35,9 @@ final class DictionaryServer {
 
     /** The same, but nothing unless the holder has nothing else to do. See {@link NearNames}. */
     record BlocksIfIdle(long number, int bytes) implements Question {}
+
+    /** For the {@link ResultCopies.Offer} of the bucket, which says where it is stored. */
+    record Whereabouts() implements Question {}
 
     /** For the names of ascending numbers, each after its length, up to the first that has none. */
     record NamesOf(long[] numbers) implements Question {}
@@ -66,11 +70,14 @@ final class DictionaryServer {
   /** Whether this worker only waits for a round to end. */
   volatile boolean idle;
 
+  final ResultCopies copies;
+
   private final StageRunner runner;
   private final Map<Result, Bucket> buckets = Collections.synchronizedMap(new WeakHashMap<>());
 
   DictionaryServer(StageRunner runner) {
     this.runner = runner;
+    copies = new ResultCopies(runner);
   }
 
   byte[] answer(Request request) {
@@ -78,6 +85,11 @@ final class DictionaryServer {
       return new byte[0];
     }
     provider.accept(request.bucket);
+    return answerFromCopy(request);
+  }
+
+  /** For a bucket that is here, whoever its holder is. */
+  byte[] answerFromCopy(Request request) {
     Bucket bucket =
         buckets.computeIfAbsent(
             runner.result(request.stage, request.bucket).orElseThrow(), Bucket::of);
@@ -89,6 +101,8 @@ final class DictionaryServer {
         case Question.BlocksIfIdle(long number, int bytes) ->
             blocksFrom(
                 bucket.blocks, bucket.blockFrom(number), new Question.Blocks(number, bytes, 0));
+        case Question.Whereabouts() ->
+            Wire.encode(ResultCopies.Offer.class, copies.offerOf(request.stage, request.bucket));
         case Question.NamesOf(long[] numbers) -> namesOf(cursor, numbers);
         case Question.NumbersOf(List<byte[]> keys) ->
             Wire.encode(long[].class, numbersOf(cursor, keys));

@@ -322,8 +322,12 @@ final class Speller {
   private List<Page> pagesOf(Asked asked, Cursor cursor) {
     long offset = dictionary.layout.offsetOf(asked.bucket);
     List<Page> pages = new ArrayList<>();
+    byte[] answer =
+        cursor.equals(inWindow)
+            ? dictionary.awaitWindow(asked.bucket, asked.answer)
+            : dictionary.thread.await(asked.answer);
     DictionaryServer.forEachBlock(
-        ByteBuffer.wrap(dictionary.thread.await(asked.answer)),
+        ByteBuffer.wrap(answer),
         (first, last, plainBytes, stored) ->
             pages.add(
                 new Page(

@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -63,7 +64,11 @@ final class WorkerNames {
   private volatile NearNames.@Nullable Fetching fetching;
 
   private record Located(
-      Dictionary.Layout layout, Speller.Copies copies, NearNames near, int worker) {}
+      Dictionary.Layout layout,
+      Speller.Copies copies,
+      NearNames near,
+      StoredNames stored,
+      int worker) {}
 
   WorkerNames(GraphTable edges, LocalFiles files) {
     this.edges = edges;
@@ -93,8 +98,10 @@ final class WorkerNames {
         endWaiting();
         fetching = null;
         Optional.ofNullable(located).ifPresent(old -> old.copies.delete());
-        var copies = new Speller.Copies(files, placement.machines().get(worker).heapBytes());
-        located = new Located(locate.layout, copies, nearNamesOf(locate.layout), worker);
+        long heapBytes = placement.machines().get(worker).heapBytes();
+        var copies = new Speller.Copies(files, heapBytes);
+        var stored = new StoredNames(server.copies, heapBytes);
+        located = new Located(locate.layout, copies, nearNamesOf(locate.layout), stored, worker);
         int[] partitions = locate.checked.isPresent() ? placement.partitionsOf(worker) : new int[0];
         try {
           threads.forEach(
@@ -161,10 +168,20 @@ final class WorkerNames {
     Located now = Objects.requireNonNull(located);
     Dictionary.Holders others = holders(thread, envelope);
     Dictionary.Holders holders =
-        (worker, request) ->
-            answerHere(now, worker, request)
+        new Dictionary.Holders() {
+          @Override
+          public CompletableFuture<byte[]> ask(int worker, DictionaryServer.Request request) {
+            return answerHere(now, worker, request)
+                .or(() -> answerFromStore(now, worker, request, others, thread))
                 .map(CompletableFuture::completedFuture)
                 .orElseGet(() -> others.ask(worker, request));
+          }
+
+          @Override
+          public void waited(int worker, long nanos) {
+            now.stored.waited(worker, nanos);
+          }
+        };
     return new Speller(new Dictionary(now.layout, holders, thread), now.copies);
   }
 
@@ -210,6 +227,23 @@ final class WorkerNames {
     }
     return request.question() instanceof DictionaryServer.Question.Blocks blocks
         ? now.near.answer(now.layout, request.bucket(), blocks)
+        : Optional.empty();
+  }
+
+  private Optional<byte[]> answerFromStore(
+      Located now,
+      int holder,
+      DictionaryServer.Request request,
+      Dictionary.Holders others,
+      TaskThread thread) {
+    var where =
+        new DictionaryServer.Request(
+            request.stage(), request.bucket(), new DictionaryServer.Question.Whereabouts());
+    Supplier<ResultCopies.Offer> offer =
+        () -> Wire.decode(ResultCopies.Offer.class, thread.await(others.ask(holder, where)));
+    return request.question() instanceof DictionaryServer.Question.Blocks
+            && now.stored.provides(request.bucket(), holder, offer, thread)
+        ? Optional.of(server.answerFromCopy(request))
         : Optional.empty();
   }
 
