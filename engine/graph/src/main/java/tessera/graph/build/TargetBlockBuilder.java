@@ -86,11 +86,23 @@ final class TargetBlockBuilder {
 
   void findKeys(TargetBuckets.Run run, ExternalDraft into) {
     run.keys.addAll(addKeys(run.edges(), into));
+    run.keepRanked(handles, targets, weights);
   }
 
   /** {@code sinks} has, by the number of a route, a bit for each of its keys. */
   List<TargetBlock> build(TargetBuckets.Run run, Map<Integer, long[]> sinks, ExternalDraft into) {
-    rank(run.edges());
+    count = run.edges;
+    reserve();
+    if (run.readRanked(handles, targets, weights)) {
+      keys = targetIds;
+      int rank = 0;
+      for (KeyBlock block : run.keys) {
+        block.ids().unpack(keys, rank);
+        rank += block.ids().count();
+      }
+    } else {
+      rank(run.edges());
+    }
     return buildRanked(
         run.keys, block -> BitSet.valueOf(Objects.requireNonNull(sinks.get(block.route()))), into);
   }

@@ -3,10 +3,12 @@ package tessera.graph.build;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.core.input.LocalFile;
 import tessera.graph.ids.Bits;
 import tessera.graph.ids.Boundaries;
@@ -57,6 +59,11 @@ final class TargetBuckets {
     int edges;
     private final LocalFile.BlockList<int[]> chunks = file.new BlockList<>();
 
+    /** Once its keys are known, if it is in memory: its edges, with their ranks for targets. */
+    private @Nullable Ranked ranked;
+
+    private boolean inMemory = true;
+
     private Run(int bucket) {
       least = starts[bucket];
       most = most(bucket);
@@ -64,6 +71,31 @@ final class TargetBuckets {
 
     TargetBlockBuilder.Edges edges() {
       return new TargetBlockBuilder.Edges(edges, least, most, this::read);
+    }
+
+    /**
+     * Saves a second sort by keeping these columns in the place of its edges. On the disk they
+     * would take further room, and so are not kept.
+     */
+    void keepRanked(int[] handles, int[] ranks, double[] weights) {
+      if (inMemory) {
+        chunks.forEach(LocalFile.Block::free);
+        ranked =
+            new Ranked(
+                file.append(handles, 0, edges),
+                file.append(ranks, 0, edges),
+                weighted ? file.append(weights, 0, edges) : null);
+      }
+    }
+
+    /** Says whether it has such columns. If so, {@link #edges} can no longer be read. */
+    boolean readRanked(int[] handles, int[] ranks, double[] weights) {
+      if (ranked != null) {
+        ranked.handles.copyTo(handles, 0);
+        ranked.ranks.copyTo(ranks, 0);
+        Optional.ofNullable(ranked.weights).ifPresent(each -> each.copyTo(weights, 0));
+      }
+      return ranked != null;
     }
 
     private void read(int[] handles, long[] targets, double[] weights, ReadBuffers buffers) {
@@ -84,6 +116,11 @@ final class TargetBuckets {
           });
     }
   }
+
+  private record Ranked(
+      LocalFile.Block<int[]> handles,
+      LocalFile.Block<int[]> ranks,
+      LocalFile.@Nullable Block<double[]> weights) {}
 
   /** One thread's chunks, one for each bucket. */
   final class Writer {
@@ -227,6 +264,7 @@ final class TargetBuckets {
     }
     runs.getLast().chunks.add(chunk);
     runs.getLast().edges += edges;
+    runs.getLast().inMemory &= !chunk.isOnDisk();
   }
 
   private long most(int bucket) {

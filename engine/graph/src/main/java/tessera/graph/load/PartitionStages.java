@@ -19,6 +19,7 @@ import tessera.graph.ids.Partitioning;
 import tessera.graph.ids.Ranges;
 import tessera.graph.links.RowShaper;
 import tessera.graph.ranges.RowSummary;
+import tessera.graph.rows.BlockTrimmer;
 import tessera.graph.rows.Extent;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowCursor;
@@ -141,6 +142,7 @@ final class PartitionStages {
   private Work building(Build command, Placement.Machine machine) {
     RowLimits limits = RowLimits.of(machine);
     RowMerger merger = new RowMerger(limits, weighted);
+    BlockTrimmer trimmer = new BlockTrimmer();
     Ranges ranges = command.partitioning.ranges();
     return new Work() {
       @Override
@@ -170,7 +172,7 @@ final class PartitionStages {
 
       @Override
       public Optional<Block> trim(Block block, long first, long last) {
-        return StoredBlock.trim(block, new Extent(first, last));
+        return trimmer.trim(block, new Extent(first, last));
       }
 
       @Override

@@ -1,15 +1,12 @@
 package tessera.graph.rows;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Result;
 import tessera.core.stage.Task;
 import tessera.core.stage.Work;
-import tessera.graph.ids.Bits;
 
 /**
  * A block of sorted rows in a local file, with what is needed to place it without reading it.
@@ -65,41 +62,6 @@ public record StoredBlock(
     result.add(section, extent.first(), extent.last(), tag, codec.encoded(), 0, length);
   }
 
-  /**
-   * A block of a result with the rows of some sources and few others, if it has any. If that would
-   * save little, it stays as it is.
-   */
-  public static Optional<Block> trim(Block whole, Extent sources) {
-    long first = Bits.maxUnsigned(whole.first(), sources.first());
-    long last = Bits.minUnsigned(whole.last(), sources.last());
-    long span = whole.last() - whole.first();
-    StoredBlock block = of(List.of(whole)).getFirst();
-    // Sources and degrees are decoded, and short rows have little else.
-    long leastSaved = span >>> (RowSorter.areShort(block.rows, block.edges) ? 1 : 3);
-    if (Long.compareUnsigned(last - first, span - leastSaved) >= 0) {
-      return Optional.of(whole);
-    }
-    RowBlocks codec = new RowBlocks();
-    BlockReader reader = new BlockReader();
-    reader.open(whole.bytes(), codec);
-    int from = reader.outline.firstRowFrom(first);
-    int to = reader.outline.firstRowAbove(last, from);
-    if (from == to) {
-      return Optional.empty();
-    }
-    RowBatch piece = new RowBatch(false);
-    reader.skipTowards(from);
-    int length = reader.cut(to, codec, piece) + RowBlocks.PADDING;
-    return Optional.of(
-        new Block(
-            whole.task(),
-            SECTION,
-            piece.extent().first(),
-            piece.extent().last(),
-            tag(piece.rows, piece.edges(), block.precedence),
-            whole.bytes().file().wrap(Arrays.copyOf(codec.encoded(), length))));
-  }
-
   /** The same block, placed by the ids that its sources are the positions of. */
   StoredBlock withExtentIn(long[] ids) {
     return new StoredBlock(bytes, ids[(int) first], ids[(int) last], rows, edges, precedence);
@@ -110,7 +72,7 @@ public record StoredBlock(
     result.add(SECTION, first, last, tag(rows, edges, precedence), bytes);
   }
 
-  private static long tag(int rows, int edges, int precedence) {
+  static long tag(int rows, int edges, int precedence) {
     Objects.checkIndex(rows | edges, 1 << Character.SIZE);
     return (long) precedence << Integer.SIZE | (long) rows << Character.SIZE | edges;
   }

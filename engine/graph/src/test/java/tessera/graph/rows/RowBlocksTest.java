@@ -15,6 +15,7 @@ import tessera.formats.Storage;
 class RowBlocksTest {
   private final Random random = new Random(1);
   private final RowBlocks coding = new RowBlocks();
+  private final BlockTrimmer trimmer = new BlockTrimmer();
 
   @Test
   void rowsComeBackWhateverTheyRepeat() {
@@ -73,7 +74,7 @@ class RowBlocksTest {
         Block whole = new Block(0, 0, stored.first(), stored.last(), 3L << 32, stored.bytes());
         Extent wanted = new Extent(rows.sources[from], rows.sources[to - 1]);
         StoredBlock trimmed =
-            StoredBlock.of(StoredBlock.trim(whole, wanted).stream().toList()).getFirst();
+            StoredBlock.of(trimmer.trim(whole, wanted).stream().toList()).getFirst();
         RowBatch read = new RowBatch(rows.weighted);
         trimmed.read(coding, read);
 
