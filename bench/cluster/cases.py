@@ -19,7 +19,7 @@ ROWS = [*URLS, "--rows"]
 CRAWL = {"crawl": ["--compression", "zstd"], "rows": ROWS, "import": ROWS, "nextnight": [*ROWS, "--refetched", "0.03"]}
 # The workloads whose answer must be that of another. Digest reads a URL as the number in it.
 SAME_ANSWER = {"zstd": "web", "urls": "web", "urlshuffle": "web", "rows": "crawl"}
-WORKLOADS = (*WEB, *CRAWL, "sites", "rmat", "hubs", "kmeans", "products", "ledger", "empty", "six")
+WORKLOADS = (*WEB, *CRAWL, "sites", "rmat", "hubs", "kmeans", "products", "million", "ledger", "empty", "six")
 
 # What is done to the victim, and at which point of the job.
 FAULTS = {
@@ -63,11 +63,11 @@ class Case:
         self.partition_count = int(words[3] or (8 if self.workload == "products" else 0)) * len(machine.workers)
         self.partitions = ["--partitions", str(self.partition_count)] if self.partition_count else []
         self.store = ["--store", f"{machine.store}/store"] if ".store" in text else []
-        self.checkpoint_every = {"unsaved": "0", "products": "1"}.get(self.workload, "5")
+        self.checkpoint_every = {"unsaved": "0", "products": "1", "million": "1"}.get(self.workload, "5")
         self.deadline = int(words[5] or (400 if self.workload == "six" else 200))
         self.table, self.number = table, number
         self.name = "-".join(filter(None, (table, str(number), self.workload, self.fault)))
-        self.data = self.workload if self.workload in ("ledger", "empty", "six") else f"{self.workload}-{self.size}"
+        self.data = self.workload if self.workload in ("ledger", "empty", "six", "million") else f"{self.workload}-{self.size}"
         self.data = self.data.replace("zstdout", "zstd").replace("unsaved", "web").replace("import", "rows")
         if machine.seed != KNOWN_SEED and self.workload != "ledger":
             self.data += f"-seed{machine.seed}"
@@ -98,6 +98,7 @@ class Case:
         rmat = f"generated:rmat?links={self.size}&seed={self.machine.seed}"
         if self.workload == "empty":
             return ["--jar", KIT / "rig.jar", "EmptyRounds", "--rounds", "200", "--checkpoint-every", "0"]
+        wide = f"generated:vectors?dimensions=768&clusters=200000&seed={self.machine.seed}&count="
         # Ten rounds train and ten assign, so round 15 is halfway through the labels.
         part_size = -(-self.count // (10 * self.partition_count or 1))
         return (dict.fromkeys((*WEB, "crawl"), ["pagerank", "--input", self.input]) | {
@@ -112,6 +113,8 @@ class Case:
             "rmat": ["pagerank", "--input", rmat],
             "hubs": ["pagerank", "--input", rmat + "&hubs=3"],
             "kmeans": ["kmeans", "--input", self.input, "--k", "256", "--iterations", "20"],
+            "million": ["kmeans", "--input", wide + "8M", "--centroids", wide + "1048576", "--sample", "4M", "--iterations", "2",
+                        "--probes", "8"],
             "products": ["kmeans", "--input", self.input, "--k", "65536", "--sample", "16M", "--probes", "16", "--distances",
                          "--part-size", str(part_size)],
             "ledger": ["ledger", *map("=".join, zip(("--rounds", "--senders", "--updates", "--keys"), LEDGER))],
