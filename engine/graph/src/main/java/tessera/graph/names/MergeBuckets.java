@@ -47,7 +47,7 @@ final class MergeBuckets implements Work {
   private static final int KEYS_PER_ABORT_CHECK = 1 << 14;
 
   /** Beyond this, cache misses cost more than {@link PartialMerge}s do. */
-  private static final int MAX_RUNS_AT_ONCE = 1024;
+  static final int MAX_RUNS_AT_ONCE = 1024;
 
   /**
    * @param location the input's, which is where a saved graph's names are

@@ -18,6 +18,15 @@ final class NameSorter {
   /** A longer site makes no streak. */
   private static final int STREAK_WORDS = 5;
 
+  /** For each length, the masks of so many bytes in those words. */
+  private static final long[] MASKS = new long[STREAK_WORDS * (Long.BYTES * STREAK_WORDS + 1)];
+
+  static {
+    Arrays.setAll(
+        MASKS,
+        at -> ByteString.lowBytes(Math.clamp(at / STREAK_WORDS - 8 * (at % STREAK_WORDS), 0, 8)));
+  }
+
   private final SortKeys sortKeys = new SortKeys();
   private final KeySorter sorter = new KeySorter();
   private final NameTable sites;
@@ -41,10 +50,10 @@ final class NameSorter {
 
   /** How the names of one site begin, and how their keys do. */
   private static final class Head {
-    private final long[] name = new long[STREAK_WORDS];
-    private final long[] masks = new long[STREAK_WORDS];
+    /** The first words of a name, and then masks for its scheme, its host and a slash. */
+    private final long[] words = new long[2 * STREAK_WORDS];
 
-    /** Of a name's scheme and host. If no name has so much, it matches none. */
+    /** Of that scheme and host. If no name has so much, it matches none. */
     int nameBytes = Integer.MAX_VALUE;
 
     int keyStart;
@@ -56,37 +65,36 @@ final class NameSorter {
     /** Call it before the name is overwritten. */
     void remember(byte[] text, int start) {
       for (int word = 0; word < STREAK_WORDS; word++) {
-        name[word] = Bytes.getLong(text, start + Long.BYTES * word);
+        words[word] = Bytes.getLong(text, start + Long.BYTES * word);
       }
     }
 
-    /** It matches the names that have this site and then a slash. */
+    /** It then matches the names that have this site and a slash. */
     void found(int start, int siteStart, int siteEnd, boolean hasPath) {
       int bytes = siteEnd - start;
-      boolean fits = hasPath && siteEnd - siteStart >= Long.BYTES && bytes < 8 * STREAK_WORDS;
-      nameBytes = fits ? bytes : Integer.MAX_VALUE;
       keyStart = siteStart;
       keyBytes = siteEnd - siteStart;
-      for (int word = 0; word < STREAK_WORDS; word++) {
-        masks[word] = ByteString.lowBytes(Math.clamp(bytes + 1 - 8 * word, 0, Long.BYTES));
+      nameBytes = Integer.MAX_VALUE;
+      if (hasPath && keyBytes > SortKeys.MAX_GROWTH && bytes < Long.BYTES * STREAK_WORDS) {
+        nameBytes = bytes;
+        System.arraycopy(MASKS, STREAK_WORDS * (bytes + 1), words, STREAK_WORDS, STREAK_WORDS);
       }
     }
 
     boolean matches(byte[] text, int start, int end) {
-      long differing = 0;
-      for (int word = 0; word < STREAK_WORDS; word++) {
-        differing |= (Bytes.getLong(text, start + Long.BYTES * word) ^ name[word]) & masks[word];
+      long[] own = words;
+      long differing = (end - start - 1 - nameBytes) >> 31;
+      for (int word = STREAK_WORDS - 1; word >= 0; word--) {
+        differing |=
+            (Bytes.getLong(text, start + Long.BYTES * word) ^ own[word]) & own[STREAK_WORDS + word];
       }
-      return (differing | (end - start - 1 - nameBytes) >> 31) == 0;
+      return differing == 0;
     }
 
     /** Turns a name that matches into its key, and returns where that starts. */
     int toKey(byte[] text, int start) {
       int to = start + nameBytes - keyBytes;
-      for (int word = 0; word < STREAK_WORDS; word++) {
-        int at = Math.min(Long.BYTES * word, keyBytes - Long.BYTES);
-        Bytes.putLong(text, to + at, Bytes.getLong(text, keyStart + at));
-      }
+      System.arraycopy(text, keyStart, text, to, keyBytes);
       return to;
     }
   }

@@ -17,11 +17,11 @@ import tessera.protocol.encoding.Bytes;
  * that key too. The middles, end to end, go through a {@link WordCoder}.
  *
  * <pre>
- * varints    how many keys, and the bytes of codes, of literals and of gaps
+ * varints    how many keys, and the bytes of codes, of literals, of gaps and of plain lengths
  * codes
- * a frame    of zstd: the literals
- * another    gaps; a byte a key for the prefixes' lengths, the middles' and the tails';
- *            the high bytes of the first two, for each key whose third says LONG
+ * literals   in a frame of zstd
+ * lengths    the gaps; a byte a key for the prefixes, the middles and the tails; the high bytes of
+ *            the first two, for each key whose third says LONG. In a frame if the keys are short
  * </pre>
  *
  * A block's tag is the length of its entries, with {@link #PACKED} unless it holds just those.
@@ -30,6 +30,9 @@ final class RunCoder {
   private static final long PACKED = 1L << Integer.SIZE;
   private static final int MAX_TAIL = 2 * Long.BYTES;
   private static final int LONG = 0x80;
+
+  /** Longer keys have uneven lengths, and compressing those costs more than sending them. */
+  private static final int SHORT_ENTRY_BYTES = 24;
 
   /** One in so many samples is kept for the trial of a vocabulary. */
   private static final int SAMPLES_PER_TRIAL = 8;
@@ -78,6 +81,15 @@ final class RunCoder {
       return new Keys(text.array(), starts, ends, shared, count);
     }
 
+    /** Of all keys without their prefixes. */
+    int restBytes() {
+      int sum = 0;
+      for (int i = 0; i < count; i++) {
+        sum += ends[i] - starts[i] - shared[i];
+      }
+      return sum;
+    }
+
     void addTo(FrontCoder entries) {
       for (int i = 0; i < count; i++) {
         entries.add(text, starts[i], ends[i], shared[i]);
@@ -122,10 +134,16 @@ final class RunCoder {
     packed.writeVarint(words.codes.length());
     packed.writeVarint(words.literals.length());
     packed.writeVarint(words.gaps.length());
+    ByteSink all = words.gaps;
+    all.write(lengths.array(), 0, lengths.length());
+    int plain = entryBytes < SHORT_ENTRY_BYTES * keys.count ? 0 : all.length();
+    packed.writeVarint(plain);
     packed.write(words.codes.array(), 0, words.codes.length());
     packer.compress(words.literals, packed);
-    words.gaps.write(lengths.array(), 0, lengths.length());
-    packer.compress(words.gaps, packed);
+    if (plain == 0) {
+      packer.compress(all, packed);
+    }
+    packed.write(all.array(), 0, plain);
     return packed;
   }
 
@@ -155,9 +173,11 @@ final class RunCoder {
     int codeBytes = (int) Varints.read(head);
     int literalBytes = (int) Varints.read(head);
     int lengthsStart = literalBytes + (int) Varints.read(head);
+    int plain = (int) Varints.read(head);
     int frame = head.position() + codeBytes;
     streams = atLeast(lengthsStart + 5 * keys, streams);
-    packer.decompress(block, frame, length - frame, streams);
+    packer.decompress(block, frame, length - plain - frame, streams);
+    System.arraycopy(block, length - plain, streams, literalBytes, plain);
     byte[] allMiddles = streams;
     if (codeBytes > 0) {
       text = atLeast(plainBytes, text);
@@ -171,10 +191,10 @@ final class RunCoder {
   private void split(Keys keys) {
     int count = keys.count;
     byte[] from = keys.text;
-    int most = 0;
-    for (int i = 0; i < count; i++) {
-      most += keys.ends[i] - keys.starts[i] - keys.shared[i];
-    }
+    int[] starts = keys.starts;
+    int[] ends = keys.ends;
+    int[] prefixes = keys.shared;
+    int most = keys.restBytes();
     middles.clear();
     middles.reserve(most + ShortStrings.PADDING);
     lengths.clear();
@@ -187,9 +207,9 @@ final class RunCoder {
     int high = 3 * count;
     int lengthBytes = 0;
     for (int i = 0, lastEnd = 0, lastRest = 0; i < count; i++) {
-      int shared = keys.shared[i];
-      int end = keys.ends[i];
-      int rest = end - keys.starts[i] - shared;
+      int shared = prefixes[i];
+      int end = ends[i];
+      int rest = end - starts[i] - shared;
       int tail = Math.min(sharedTail(from, lastEnd, end), Math.min(rest, lastRest));
       int middle = rest - tail;
       ShortStrings.copy(from, end - rest, into, at, middle);

@@ -97,7 +97,8 @@ record RunSizes(int chunkBytes, int threads, boolean oneMachine) {
 
   /** The most bytes in a block of a run that ends one with each cell. */
   int blockBytesInCells() {
-    return Math.clamp(chunkBytes / RUNS_PER_THREAD / threads, MIN_BLOCK_BYTES, MAX_BLOCK_BYTES);
+    int open = Math.min(RUNS_PER_THREAD * threads, MergeBuckets.MAX_RUNS_AT_ONCE);
+    return Math.clamp(chunkBytes / open, MIN_BLOCK_BYTES, 2 * MAX_BLOCK_BYTES);
   }
 
   /** The same in a run that knows no cells, and has so many keys. */

@@ -129,6 +129,9 @@ final class Runs {
 
     private static final int MAX_SAMPLE_BYTES = 256;
 
+    /** Those are then about as large as a run's piece of a cell. */
+    private static final int SAMPLED_BLOCK_BYTES = 32 << 10;
+
     private final Result.Writer output;
     private final Shape shape;
     private final Vocabulary vocabulary;
@@ -178,16 +181,18 @@ final class Runs {
       private final byte[] text;
       private int blocks;
 
-      // The keys that are in no block yet, the gap before each, and about their size in one.
+      // The keys that are in no block yet, what each shares with the one before, and about their
+      // size in one.
       private int[] starts = new int[MIN_BLOCK_KEYS];
       private int[] ends = new int[MIN_BLOCK_KEYS];
-      private int[] depths = new int[MIN_BLOCK_KEYS];
       private int[] prefixes = new int[MIN_BLOCK_KEYS];
       private int count;
       private int bytes;
 
+      // The last key that is in a block.
       private int lastStart;
       private int lastEnd;
+
       private int untilSample;
 
       /** A block is sampled if it has the key that this counts down to. */
@@ -206,10 +211,9 @@ final class Runs {
         section = new Packer.Section(output, keysOf(run), shape.sizes.oneMachine());
         coder = new RunCoder(packer, vocabulary);
         this.thread = thread;
-        blockBytes =
-            cells.count() > 1 || shape.sampledBytes > 0
-                ? shape.sizes.blockBytesInCells()
-                : shape.sizes.blockBytes(keys);
+        int usual =
+            cells.count() > 1 ? shape.sizes.blockBytesInCells() : shape.sizes.blockBytes(keys);
+        blockBytes = shape.sampledBytes > 0 ? SAMPLED_BLOCK_BYTES : usual;
         stride = keys / shape.samples + 1;
         // Runs of like keys would otherwise all have their samples in the same places.
         untilSample = Math.floorMod(Stage.hash(task, run), stride);
@@ -232,17 +236,10 @@ final class Runs {
         }
         starts[count] = start;
         ends[count] = end;
-        depths[count++] =
-            Cuts.depth(
-                shared,
-                Cuts.byteAt(text, lastStart + shared, lastEnd),
-                text[start + shared] & 0xff);
-        lastStart = start;
-        lastEnd = end;
+        prefixes[count++] = shared;
         bytes += 2 + end - start - shared;
         if (bytes >= blockBytes && count > MIN_BLOCK_KEYS) {
-          writeBlock(
-              Cuts.shallowest(depths, Math.max(MIN_BLOCK_KEYS, count / MIN_BLOCK_FRACTION), count));
+          writeBlock(shallowestGap(Math.max(MIN_BLOCK_KEYS, count / MIN_BLOCK_FRACTION)));
         }
       }
 
@@ -275,22 +272,41 @@ final class Runs {
       private void grow() {
         starts = Arrays.copyOf(starts, 2 * count);
         ends = Arrays.copyOf(ends, 2 * count);
-        depths = Arrays.copyOf(depths, 2 * count);
-        prefixes = new int[2 * count];
+        prefixes = Arrays.copyOf(prefixes, 2 * count);
+      }
+
+      /** Only a gap with the shortest prefix can be it, so few keys are looked at. */
+      private int shallowestGap(int from) {
+        int shortest = prefixes[Cuts.shallowest(prefixes, from, count)];
+        int best = -1;
+        for (int key = from; key < count; key++) {
+          if (prefixes[key] == shortest && (best < 0 || depthBefore(key) < depthBefore(best))) {
+            best = key;
+          }
+        }
+        return best;
+      }
+
+      private int depthBefore(int key) {
+        int start = key == 0 ? lastStart : starts[key - 1];
+        int end = key == 0 ? lastEnd : ends[key - 1];
+        int shared = prefixes[key];
+        return Cuts.depth(
+            shared, Cuts.byteAt(text, start + shared, end), text[starts[key] + shared] & 0xff);
       }
 
       private void writeBlock(int keys) {
         thread.checkAborted();
         long number = Block.keyIn(cell, blocks++);
-        index.add(number, text, starts[0], depths[0]);
-        for (int i = 0; i < keys; i++) {
-          prefixes[i] = Cuts.shared(depths[i]);
-          bytes -= 2 + ends[i] - starts[i] - prefixes[i];
-        }
+        index.add(number, text, starts[0], depthBefore(0));
+        var written = new RunCoder.Keys(text, starts, ends, prefixes, keys);
+        bytes -= 2 * keys + written.restBytes();
         prefixes[0] = 0;
-        store(new RunCoder.Keys(text, starts, ends, prefixes, keys), number);
+        store(written, number);
+        lastStart = starts[keys - 1];
+        lastEnd = ends[keys - 1];
         count -= keys;
-        for (int[] column : List.of(starts, ends, depths)) {
+        for (int[] column : List.of(starts, ends, prefixes)) {
           System.arraycopy(column, keys, column, 0, count);
         }
       }

@@ -149,6 +149,16 @@ final class Vocabulary {
     }
   }
 
+  /** Loads the words of some of a {@link WordCoder}'s codes, so that their cache misses overlap. */
+  long prefetch(byte[] codes, int from, int to) {
+    long[] all = words;
+    long sum = 0;
+    for (int at = from; at < to; at += Character.BYTES) {
+      sum += all[Bytes.getChar(codes, at)];
+    }
+    return sum;
+  }
+
   /** Writes a code's word and overwrites some padding after it. Returns its end. */
   int spell(int code, byte[] into, int at) {
     long high = words[2 * code + 1];

@@ -50,6 +50,10 @@ final class WordCoder {
   private int[] gapStarts = {};
   private int[] gapEnds = {};
 
+  /** Keeps the loads that warm the cache from being optimised away. */
+  @SuppressWarnings("UnusedVariable")
+  private long touched;
+
   WordCoder(Vocabulary vocabulary) {
     this.vocabulary = vocabulary;
   }
@@ -95,6 +99,7 @@ final class WordCoder {
    * @param rest has the literals from its start and then the gaps, and is padded
    */
   void decode(byte[] coded, int from, int to, byte[] rest, int literalBytes, byte[] text) {
+    touched = vocabulary.prefetch(coded, from, to);
     int at = 0;
     int literal = 0;
     int nextGap = literalBytes;
