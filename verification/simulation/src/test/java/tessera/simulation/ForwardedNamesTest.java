@@ -1,5 +1,8 @@
 package tessera.simulation;
 
+import tessera.testkit.world.Disk;
+import tessera.simulation.fault.LoadSteps;
+import java.time.Duration;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,6 +34,7 @@ class ForwardedNamesTest {
   /** The smallest heap settles what a large load is. */
   private static final long SMALL_HEAP_BYTES = 3 << 20;
 
+  private static final String STORE = World.SHARED + "/store";
   private static final Map<String, byte[]> FILES = files();
   private static final List<String> RANKS = linesOf(run(0, _ -> {}));
 
@@ -55,6 +59,59 @@ class ForwardedNamesTest {
 
     assertThat(piloted).isTrue();
     assertThat(linesOf(ending)).isEqualTo(RANKS);
+  }
+
+  /** Each fault follows a step's command, so that it falls into a stage or into its repair. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void ranksSurviveLossesInAnyStepsOfTheLoadAndOfItsRepairs(long seed) {
+    SeededRandom random = new SeededRandom(seed);
+    int[] faultsLeft = {1 + random.below(8)};
+    SingleJobRun.Ending ending =
+        run(
+            seed,
+            stage -> {
+              Cluster cluster = stage.cluster();
+              cluster.addWorker(Cluster.MEMORY_BYTES, SMALL_HEAP_BYTES);
+              cluster.world().eventQueue().runFor(5 * EventQueue.SECOND);
+              if (random.oneIn(2)) {
+                stage.submission().replace(stage.submission().spec().withStore(STORE));
+              }
+              Runnable fault = () -> replaceOne(cluster, random);
+              cluster
+                  .world()
+                  .addObserver(
+                      new Observer() {
+                        @Override
+                        public void sent(Machine from, Machine to, ByteBuffer frame) {
+                          if (LoadSteps.begins(cluster, from, to, frame)
+                              && random.oneIn(4)
+                              && faultsLeft[0]-- > 0) {
+                            long pause = random.span(100_000, EventQueue.SECOND / 10);
+                            cluster.world().eventQueue().after(pause, fault);
+                          }
+                        }
+                      });
+            });
+
+    assertThat(linesOf(ending)).isEqualTo(RANKS);
+  }
+
+  /** With or without notice. Any results in the store may be damaged meanwhile. */
+  private static void replaceOne(Cluster cluster, SeededRandom random) {
+    List<Machine> alive =
+        cluster.workers().stream().filter(each -> each.process().isPresent()).toList();
+    Machine victim = alive.get(random.below(alive.size()));
+    if (random.oneIn(3)) {
+      cluster.giveNotice(victim, Duration.ofSeconds(1 + random.below(10)), _ -> {});
+    } else {
+      victim.kill();
+    }
+    cluster.addWorker();
+    Disk shared = cluster.world().shared();
+    shared.filesUnder(STORE).stream()
+        .filter(file -> file.contains("/results/") && random.oneIn(20))
+        .forEach(shared::corrupt);
   }
 
   /** After a random pause, slows one worker down, and restarts or replaces another. */

@@ -124,7 +124,7 @@ final class Backlog {
    * @param victims whom it may steal from
    * @param backsUp whether any task of the step may be run twice
    */
-  record Share(List<Unclaimed> tasks, int[] victims, boolean backsUp, Spares.Order spares) {}
+  record Share(List<Unclaimed> tasks, int[] victims, boolean backsUp) {}
 
   /**
    * @param count how many tasks are unclaimed, or are running and might yet need a backup
@@ -177,7 +177,6 @@ final class Backlog {
   private final List<Boolean> warm;
   private LongSupplier clock = () -> 0;
   private int stolen;
-  private int sparesClaimed;
 
   /** By part, the tasks of which the victims were found to have none left. */
   private volatile List<Boolean> exhausted = List.of();
@@ -195,7 +194,6 @@ final class Backlog {
   static Map<Integer, byte[]> shares(
       List<Entry> entries,
       List<Stage.Offer> offers,
-      List<Spares.Order> spares,
       Placement placement) {
     int workers = placement.workers();
     int[] counts = new int[workers];
@@ -221,8 +219,7 @@ final class Backlog {
           new Share(
               byPart(own.get(worker)),
               withMost(stealable.get(worker)),
-              backsUp,
-              spares.get(worker));
+              backsUp);
       shares.put(worker, Wire.encode(Share.class, share));
     }
     return shares;
@@ -236,17 +233,6 @@ final class Backlog {
   Optional<Run> claim(Predicate<Entry> ready, List<Boolean> whole, TaskThread thread) {
     Optional<Run> own = claimOwn(entry -> whole.get(entry.part) || ready.test(entry), thread);
     return own.isPresent() || isSlow() ? own : steal(whole, thread);
-  }
-
-  boolean copiesFirst() {
-    return share.spares.urgent();
-  }
-
-  /** The next result to copy, if that may still be begun so long after the start of the step. */
-  synchronized Optional<Spares.Wanted> claimSpare(long elapsedNanos) {
-    return elapsedNanos < share.spares.nanos() && sparesClaimed < share.spares.results().size()
-        ? Optional.of(share.spares.results().get(sparesClaimed++))
-        : Optional.empty();
   }
 
   /** See {@link Task#foresee}. */

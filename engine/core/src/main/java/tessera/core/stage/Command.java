@@ -21,10 +21,9 @@ sealed interface Command {
 
   /**
    * Run the tasks of your {@link Backlog.Share}, help others, and report the new results, with
-   * those of the last part's summaries that are shorter than {@code summaryBytes}. Remember the
-   * {@link Spares#losses}.
+   * those of the last part's summaries that are shorter than {@code summaryBytes}.
    */
-  record Run(List<Part> parts, int summaryBytes, int losses) implements Command {}
+  record Run(List<Part> parts, int summaryBytes) implements Command {}
 
   /** Report the summaries of the tasks that you alone are told. */
   record Summarise(long stage) implements Command {}
@@ -40,6 +39,7 @@ sealed interface Command {
    *
    * @param cells each worker's, if the stage is forwarding
    * @param storing where the results go that its tasks compute, besides their workers
+   * @param supersedes whether its results make those of its inputs unnecessary: see {@link Stage#stored}
    */
   record Part(
       long stage,
@@ -48,7 +48,7 @@ sealed interface Command {
       byte[] shared,
       List<Source> inputs,
       List<Inbox.Cells> cells,
-      Optional<Storing> storing) {}
+      Optional<Storing> storing, boolean supersedes) {}
 
   /** Files with this prefix. Unless {@code always}, only of results that took long to make. */
   record Storing(String prefix, boolean always) {}
@@ -84,13 +84,12 @@ sealed interface Command {
       List<Summary> summaries,
       List<Begun> begun,
       List<Claim> claims,
-      List<Spares.Memory> memories,
       long delayNanos) {
     static final Report EMPTY = of(List.of(), List.of(), 0);
 
     static Report of(List<Holding> holdings, List<Summary> summaries, long delayNanos) {
       return new Report(
-          holdings, List.of(), summaries, List.of(), List.of(), List.of(), delayNanos);
+          holdings, List.of(), summaries, List.of(), List.of(), delayNanos);
     }
 
     Report with(Report other) {
@@ -107,7 +106,6 @@ sealed interface Command {
           both(summaries, other.summaries),
           both(begun, other.begun),
           both(claims, other.claims),
-          both(memories, other.memories),
           Math.min(delayNanos, other.delayNanos));
     }
 

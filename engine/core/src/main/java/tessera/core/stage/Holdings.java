@@ -64,11 +64,6 @@ final class Holdings {
     return valid(stage, task).findFirst();
   }
 
-  /** The worker that holds a result, if exactly one does. */
-  Optional<Integer> soleHolder(Stage stage, int task) {
-    return of(stage, task).filter(_ -> valid(stage, task).count() == 1).map(Holding::worker);
-  }
-
   /** Makes a worker's result the one that counts, if it has one. */
   boolean prefer(Stage stage, int task, int worker) {
     Optional<Holding> found =
@@ -109,17 +104,6 @@ final class Holdings {
         .flatMap(stage -> byStage.getOrDefault(stage, Map.of()).values().stream())
         .mapToLong(known -> known.stream().mapToLong(Holding::nanos).max().orElse(0))
         .sum();
-  }
-
-  /** Of those of a stage's results that were computed where they are. */
-  long meanNanosOf(Stage stage) {
-    return (long)
-        byStage.getOrDefault(stage.identity(), Map.of()).values().stream()
-            .flatMap(List::stream)
-            .mapToLong(Holding::nanos)
-            .filter(nanos -> nanos > 0)
-            .average()
-            .orElse(0);
   }
 
   /** Those that have any result. */

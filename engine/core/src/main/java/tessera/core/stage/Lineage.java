@@ -66,7 +66,6 @@ final class Lineage {
   private final Map<Long, Missing> missing = new LinkedHashMap<>();
 
   private final StoredResults stored;
-  private final Spares spares;
 
   private final Map<Long, Stage> downloaded = new LinkedHashMap<>();
   private final Map<Key, Download> downloads = new LinkedHashMap<>();
@@ -77,8 +76,7 @@ final class Lineage {
   /** Who is offered each task that has been dealt. */
   private final Map<Key, Integer> offered = new HashMap<>();
 
-  Lineage(Holdings holdings, StoredResults stored, Spares spares, Placement placement) {
-    this.spares = spares;
+  Lineage(Holdings holdings, StoredResults stored, Placement placement) {
     this.stored = stored;
     this.holdings = holdings;
     this.placement = placement;
@@ -186,11 +184,10 @@ final class Lineage {
               .toList();
       parts.add(part(stage, inputs, holdings.cellOwners.assign(stage, placement)));
     }
-    List<Spares.Order> orders = spares.plan(busy(parts, entries, offers));
     return Optional.of(
         new Plan(
             parts,
-            Backlog.shares(entries, offers, orders, placement),
+            Backlog.shares(entries, offers, placement),
             activityOf(parts, entries),
             ends(parts),
             offered.keySet()));
@@ -204,7 +201,7 @@ final class Lineage {
         stage.shared,
         inputs,
         cells,
-        stored.storingOf(stage));
+        stored.storingOf(stage), stage.storing == Stage.Storing.ALWAYS);
   }
 
   private List<Missing> inputsFirst() {
@@ -216,16 +213,6 @@ final class Lineage {
           .forEach(each -> ordered.putIfAbsent(each.stage.identity(), each));
     }
     return List.copyOf(ordered.values());
-  }
-
-  /** The workers that have tasks of stages that wait for nothing. */
-  private static Set<Integer> busy(
-      List<Command.Part> parts, List<Backlog.Entry> entries, List<Stage.Offer> offers) {
-    List<Boolean> whole = new Sources(parts).whole();
-    return IntStream.range(0, entries.size())
-        .filter(i -> whole.get(entries.get(i).part()))
-        .mapToObj(i -> offers.get(i).worker())
-        .collect(Collectors.toSet());
   }
 
   private static String activityOf(List<Command.Part> parts, List<Backlog.Entry> entries) {

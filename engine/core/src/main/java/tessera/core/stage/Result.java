@@ -25,6 +25,7 @@ public final class Result {
       Comparator.comparingInt(Block::section).thenComparing(Block::first, Long::compareUnsigned);
 
   private final List<Block> blocks;
+  private final long bytes;
 
   /** For each block, the highest key up to there in its section. */
   private final long[] reach;
@@ -35,6 +36,7 @@ public final class Result {
   private Result(List<Block> written, long nanos) {
     this.nanos = nanos;
     blocks = written.stream().sorted(ORDER).toList();
+    bytes = blocks.stream().mapToLong(block -> block.bytes().length()).sum();
     reach = new long[blocks.size()];
     for (int i = 0; i < reach.length; i++) {
       Block block = blocks.get(i);
@@ -91,7 +93,7 @@ public final class Result {
   }
 
   long bytes() {
-    return blocks.stream().mapToLong(block -> block.bytes().length()).sum();
+    return bytes;
   }
 
   /** The bytes of a section's blocks, one after another. */

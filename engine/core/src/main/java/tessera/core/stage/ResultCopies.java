@@ -1,5 +1,7 @@
 package tessera.core.stage;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -17,13 +19,16 @@ import tessera.core.step.TaskThread;
 import tessera.protocol.Wire;
 
 /**
- * Copies whole results to a worker ahead of a move, beside any steps. They come from the job's
+ * Copies whole results to a worker ahead of a move, or as spares, beside any steps. They come from the job's
  * store if they are there, since a giver may be slow, or about to go, and has many takers. The next
  * epoch finds the copies when it asks what the workers hold.
  */
 public final class ResultCopies {
   /** A copy is only a convenience, so it may take at most this fraction of a disk's free space. */
   private static final int DISK_FRACTION = 4;
+
+  /** The end of an epoch throws away what has come of a portion. */
+  private static final long PORTION_BYTES = 16 << 20;
 
   private static final Duration POLL = Duration.ofMillis(20);
 
@@ -33,20 +38,22 @@ public final class ResultCopies {
   /**
    * A result that a worker holds.
    *
-   * @param lasting whether the worker made it, and its stage {@link StageRunner#outlastsLoad}
-   * @param source the executor from which it was copied, if it lasts
+   * @param needed whether no later stage has yet taken the place of its own
+   * @param made whether the worker made it
+   * @param source the executor from which it was copied, if that was its only holder
    * @param stored its file in the store, if that is whole
    */
   public record Offer(
       long stage,
       int task,
       long bytes,
-      boolean lasting,
+      boolean needed,
+      boolean made,
       Optional<String> source,
       Optional<String> stored) {
     /** A copy needs one only once it has outlived its source, or copies would multiply. */
     public boolean needsSpare(Handover handover) {
-      return lasting || source.filter(each -> !handover.executors().contains(each)).isPresent();
+      return made || source.filter(each -> !handover.executors().contains(each)).isPresent();
     }
   }
 
@@ -55,7 +62,7 @@ public final class ResultCopies {
   private final StageRunner runner;
   private final Results results;
 
-  /** The executor from which each lasting result was copied. */
+  /** The executor from which each spare result was copied. */
   private final Map<Key, String> sources = new ConcurrentHashMap<>();
 
   public ResultCopies(StageRunner runner) {
@@ -78,9 +85,9 @@ public final class ResultCopies {
     return new Offer(
         stage,
         task,
-        blocks.stream().mapToLong(block -> block.bytes().length()).sum(),
-        Holding.of(stage, task, Stages.NOBODY, result).nanos() > 0
-            && runner.lastingStages.contains(stage),
+        result.bytes(),
+        !results.isSuperseded(stage),
+        result.nanos > 0,
         Optional.ofNullable(sources.get(new Key(stage, task))),
         runner.store.flatMap(store -> store.locationOf(stage, task, blocks)));
   }
@@ -96,6 +103,11 @@ public final class ResultCopies {
   /** Asks a giver what it has. */
   public byte[] askStock(int giver, TaskThread thread) {
     return thread.await(thread.ask(giver, new byte[] {STOCK}));
+  }
+
+  /** See {@link Results#changes}. */
+  public long changes() {
+    return results.changes();
   }
 
   /** Waits a little. */
@@ -123,9 +135,10 @@ public final class ResultCopies {
     }
   }
 
-  /** Copies those of a giver's results that this worker lacks. */
-  public void fetch(Handover handover, int giver, List<Offer> wanted, TaskThread thread) {
+  /** Copies those of a giver's results that this worker lacks, and says whether it has any now. */
+  public boolean fetch(Handover handover, int giver, List<Offer> wanted, TaskThread thread) {
     Predicate<Offer> lacking = each -> results.find(each.stage, each.task).isEmpty();
+    List<Offer> lacked = wanted.stream().filter(lacking).toList();
     var machine = handover.placement().machines().get(handover.worker());
     Transfer transfer = new Transfer(thread, handover.worker(), machine);
     wanted.stream()
@@ -134,13 +147,28 @@ public final class ResultCopies {
             each ->
                 sources.putIfAbsent(
                     new Key(each.stage, each.task), handover.executors().get(giver)));
-    runner.store.ifPresent(
-        store ->
-            store.downloadBesideSteps(ifRoomFor(wanted.stream().filter(lacking).toList()), thread));
-    wanted.stream()
-        .filter(lacking)
-        .collect(Collectors.groupingBy(Offer::stage, TreeMap::new, Collectors.toList()))
-        .forEach((stage, offers) -> copy(stage, offers, giver, transfer));
+    runner.store.ifPresent(store -> store.downloadBesideSteps(ifRoomFor(lacked), thread));
+    for (List<Offer> portion : inPortions(ifRoomFor(lacked.stream().filter(lacking).toList()))) {
+      portion.stream()
+          .collect(Collectors.groupingBy(Offer::stage, TreeMap::new, Collectors.toList()))
+          .forEach((stage, offers) -> copy(stage, offers, giver, transfer));
+    }
+    return !lacked.stream().allMatch(lacking);
+  }
+
+  /** A task's result and its side result go together, since it is repeated if either is lost. */
+  private static List<List<Offer>> inPortions(List<Offer> offers) {
+    List<List<Offer>> portions = new ArrayList<>();
+    long bytes = PORTION_BYTES;
+    for (Offer each : offers.stream().sorted(Comparator.comparingInt(Offer::task)).toList()) {
+      if (bytes >= PORTION_BYTES) {
+        portions.add(new ArrayList<>());
+        bytes = 0;
+      }
+      portions.getLast().add(each);
+      bytes += each.bytes;
+    }
+    return portions;
   }
 
   private List<Offer> ifRoomFor(List<Offer> offers) {
@@ -149,22 +177,14 @@ public final class ResultCopies {
   }
 
   private void copy(long stage, List<Offer> offers, int giver, Transfer transfer) {
-    if (ifRoomFor(offers).isEmpty()) {
-      return;
-    }
     var tasks = new TreeMap<>(Map.of(giver, offers.stream().mapToInt(Offer::task).toArray()));
-    LocalFile file = runner.files.create();
-    boolean adopted = false;
+    LocalFile file = results.beginCopying(stage);
     try {
-      List<Block> blocks = transfer.fetch(stage, tasks, new Request.Whole(), file);
-      results.adopt(stage, blocks, file);
-      adopted = true;
+      results.adopt(stage, transfer.fetch(stage, tasks, new Request.Whole(), file), file);
     } catch (Handover.Withdrawn _) {
       // Nobody needs them any more.
     } finally {
-      if (!adopted) {
-        file.close();
-      }
+      results.endCopying(file);
     }
   }
 }

@@ -39,6 +39,13 @@ final class Results {
 
   private final Map<Long, Inbox> inboxes = new TreeMap<>();
 
+
+  /** By stage, the file for copies that are made beside steps. */
+  private final Map<Long, LocalFile> copyFiles = new HashMap<>();
+
+  private final List<LocalFile> beingCopiedInto = new ArrayList<>();
+  private final Set<Long> superseded = new HashSet<>();
+  private long changes;
   private final PagePool pool = new PagePool();
   private long heapLimit = -1;
 
@@ -63,14 +70,14 @@ final class Results {
 
   /** An earlier one with the same digest stays, since others may be halfway through reading it. */
   synchronized void put(long stage, int task, Result result) {
+    changes++;
     byStage
         .computeIfAbsent(stage, _ -> new TreeMap<>())
         .merge(
             task, result, (old, _) -> old.summary().tag() == result.summary().tag() ? old : result);
   }
 
-  /** An earlier one stays, whatever its digest. */
-  synchronized void putIfAbsent(long stage, int task, Result result) {
+  private void putIfAbsent(long stage, int task, Result result) {
     byStage.computeIfAbsent(stage, _ -> new TreeMap<>()).putIfAbsent(task, result);
   }
 
@@ -136,6 +143,33 @@ final class Results {
     idle.computeIfAbsent(stage, _ -> new ArrayDeque<>()).push(file);
   }
 
+  /** A file on the disk, which several threads may fill. No step deletes it until that ends. */
+  synchronized LocalFile beginCopying(long stage) {
+    LocalFile file = copyFiles.computeIfAbsent(stage, _ -> localFiles.create());
+    files.add(file);
+    beingCopiedInto.add(file);
+    return file;
+  }
+
+  synchronized void endCopying(LocalFile file) {
+    beingCopiedInto.remove(file);
+  }
+
+  /** A stage's results will be read again only if later ones are lost. */
+  synchronized void supersede(long stage) {
+    changes++;
+    superseded.add(stage);
+  }
+
+  synchronized boolean isSuperseded(long stage) {
+    return superseded.contains(stage);
+  }
+
+  /** Grows as tasks end here, and as stages become whole. */
+  synchronized long changes() {
+    return changes;
+  }
+
   synchronized boolean hasFile(LocalFile file) {
     return files.contains(file);
   }
@@ -144,6 +178,7 @@ final class Results {
   synchronized void drop(long[] stages) {
     for (long stage : stages) {
       byStage.remove(stage);
+      supersede(stage);
       closeInbox(stage);
     }
     closeUnused();
@@ -157,12 +192,13 @@ final class Results {
   }
 
   private void closeUnused() {
-    Set<LocalFile> used = new HashSet<>();
+    Set<LocalFile> used = new HashSet<>(beingCopiedInto);
     for (Map<Integer, Result> results : byStage.values()) {
       results.values().forEach(each -> each.blocks().forEach(b -> used.add(b.bytes().file())));
     }
     files.stream().filter(file -> !used.contains(file)).forEach(LocalFile::close);
     files.retainAll(used);
+    copyFiles.values().retainAll(used);
     idle.values().forEach(each -> each.retainAll(used));
   }
 

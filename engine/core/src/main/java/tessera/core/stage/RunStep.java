@@ -135,7 +135,6 @@ final class RunStep implements Step {
               collectors.forEach(each -> each.ifPresent(Collector::stop));
               lastCollectors.forEach(Collector::stop);
             }
-            copySpares(shift.startNanos, thread);
             if (left < MAX_WATCHERS) {
               shift.backUp();
             }
@@ -188,6 +187,10 @@ final class RunStep implements Step {
   public byte[] finish(TaskThreads threads) {
     if (!sources.isGivenUp()) {
       inputStages().forEach(results::closeInbox);
+      parts.stream()
+          .filter(Command.Part::supersedes)
+          .flatMap(part -> part.inputs().stream())
+          .forEach(input -> results.supersede(input.stage()));
     }
     costs.log(parts.getLast().kind());
     List<Command.Summary> summaries =
@@ -265,7 +268,6 @@ final class RunStep implements Step {
   /** What one thread does in the step. */
   private final class Shift {
     private final TaskThread thread;
-    private final long startNanos;
 
     /** Awaited results. All workers hear of them together, when the thread turns to other work. */
     private final List<Holding> unannounced = new ArrayList<>();
@@ -275,14 +277,10 @@ final class RunStep implements Step {
 
     Shift(TaskThread thread) {
       this.thread = thread;
-      startNanos = thread.nowNanos();
     }
 
     /** Returns once no task is left that it could claim. */
     void runTasks(boolean watches) throws IOException {
-      if (backlog.copiesFirst()) {
-        copySpares(startNanos, thread);
-      }
       while (true) {
         CompletableFuture<Boolean> news = sources.news();
         boolean settled = sources.isSettled();
@@ -293,7 +291,6 @@ final class RunStep implements Step {
           if (settled) {
             return;
           }
-          copySpares(startNanos, thread);
           next = watches ? backlog.backUp(sources.whole(), news::isDone, thread) : next;
         }
         if (next.isPresent()) {
@@ -363,24 +360,6 @@ final class RunStep implements Step {
               .mapToObj(other -> thread.ask(other, request))
               .toList();
       thread.inBackground(() -> {}, () -> answers.forEach(thread::awaitDetached));
-    }
-  }
-
-  /** A copy is only a convenience, so it leaves the disk as much room as the results take. */
-  private void copySpares(long startNanos, TaskThread thread) {
-    for (var next = backlog.claimSpare(thread.nowNanos() - startNanos);
-        next.isPresent() && files.freeBytes() > results.diskBytes();
-        next = backlog.claimSpare(thread.nowNanos() - startNanos)) {
-      long stage = next.get().stage();
-      int task = next.get().task();
-      LocalFile file = results.takeFile(stage, machine.heapBytes());
-      try {
-        Result copy = reads.transfer(thread).copy(stage, task, next.get().holder(), file);
-        results.putIfAbsent(stage, task, copy);
-        made.add(Holding.of(stage, task, worker, results.get(stage, task)));
-      } finally {
-        results.giveBack(stage, file);
-      }
     }
   }
 

@@ -50,12 +50,8 @@ public final class StageRunner {
   private final Map<Long, Backlog.Pace> paces = new HashMap<>();
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
   private final Map<Long, byte[]> decisions = new TreeMap<>();
-
-  private final Set<String> lastingKinds = new HashSet<>();
-  final Set<Long> lastingStages = new ConcurrentSkipListSet<>();
-
-  private Spares.Memory memory = Spares.Memory.NONE;
   Optional<Sequel> sequel = Optional.empty();
+
 
   public StageRunner(LocalFiles files) {
     this.files = files;
@@ -69,11 +65,6 @@ public final class StageRunner {
     if (kinds.put(kind, work) != null) {
       throw new IllegalArgumentException("two kinds of stage are called " + kind);
     }
-  }
-
-  /** Says that the job needs such results to its end, so that they are worth spare copies. */
-  public void outlastsLoad(String kind) {
-    lastingKinds.add(kind);
   }
 
   /** For the rest of this epoch, in place of any earlier one. */
@@ -94,7 +85,6 @@ public final class StageRunner {
                 List.of(),
                 begun,
                 results.claims(worker),
-                List.of(memory),
                 0));
       }
       case Command.Keep(List<Command.Decision> kept, Optional<String> prefix, byte[] then) -> {
@@ -106,7 +96,6 @@ public final class StageRunner {
       }
       case Command.Run run -> {
         List<Command.Part> parts = run.parts();
-        memory = new Spares.Memory(placement.workers(), run.losses());
         Placement.Machine machine = placement.machines().get(worker);
         List<Supplier<Work>> makers =
             parts.stream()
@@ -118,9 +107,6 @@ public final class StageRunner {
             parts.stream()
                 .map(part -> paces.computeIfAbsent(part.stage(), _ -> new Backlog.Pace()))
                 .toList();
-        parts.stream()
-            .filter(part -> lastingKinds.contains(part.kind()))
-            .forEach(part -> lastingStages.add(part.stage()));
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);
         yield new RunStep(run, works, backlog, this, placement, worker);
       }
@@ -180,7 +166,6 @@ public final class StageRunner {
    * take more of the heap than this.
    */
   public void makeWay(long heapBytes) {
-    memory = Spares.Memory.NONE;
     live.stopAll();
     results.makeWay(heapBytes);
   }

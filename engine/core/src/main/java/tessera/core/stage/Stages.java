@@ -46,7 +46,6 @@ public final class Stages {
   private final Steps steps;
   private final Holdings holdings = new Holdings();
   private final StoredResults stored;
-  private final Spares spares;
   private final boolean resumed;
   private final Map<Long, Command.Decision> decisions = new HashMap<>();
 
@@ -69,7 +68,6 @@ public final class Stages {
     holdings.addAll(held.holdings());
     held.begun().forEach(holdings::addBegun);
     held.claims().forEach(holdings.cellOwners::add);
-    spares = new Spares(holdings, held.memories());
     resumed = !held.holdings().isEmpty();
     // A decision that reached only some workers may have been made again without them.
     Comparator<Command.Decision> byKeepers =
@@ -263,7 +261,6 @@ public final class Stages {
 
   /** Counts a stage, and all that it reads, as used by this epoch. */
   public void use(Stage stage) {
-    spares.consider(stage);
     if (used.put(stage.identity(), stage) == null) {
       stage.inputs.forEach(input -> use(input.stage()));
     }
@@ -279,7 +276,7 @@ public final class Stages {
 
   private Lineage lineage(Stage... stages) {
     Arrays.stream(stages).forEach(this::use);
-    return new Lineage(holdings, stored, spares, placement());
+    return new Lineage(holdings, stored, placement());
   }
 
   private void run(Consumer<Lineage> wanting, Stage... stages) {
@@ -307,7 +304,7 @@ public final class Stages {
             .map(stage -> MAX_SUMMARY_BYTES / stage.tasks())
             .orElse(0);
     Command.Report made =
-        run(new Command.Run(plan.parts(), summaryBytes, spares.losses), plan.shares());
+        run(new Command.Run(plan.parts(), summaryBytes), plan.shares());
     holdings.addAll(made.holdings());
     stored.made(made.holdings());
     steps.progressed(made.holdings().size());

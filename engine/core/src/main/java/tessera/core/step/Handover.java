@@ -62,16 +62,19 @@ public record Handover(
 
   /**
    * Which of a giver's items, other than partitions, come here. Few go elsewhere if the heirs
-   * change.
+   * change. One that has the number of a partition may be its rows, and goes where that does.
    */
   public IntPredicate shareOf(int giver) {
     List<Integer> heirs = Arrays.stream(heirsOf(giver)).boxed().toList();
-    return item ->
-        heirs.stream()
-            .max(
-                Comparator.comparingLong(
-                    heir -> Partitioner.mix(Partitioner.mix(item + 1L) + heir)))
-            .equals(Optional.of(worker));
+    return item -> {
+      if (!heirs.isEmpty() && item < nextOwners.length && placement.ownerOf(item) == giver && nextOwners[item] >= 0) {
+        return nextOwners[item] == worker;
+      }
+      long seed = Partitioner.mix(item + 1L);
+      return heirs.stream()
+          .max(Comparator.comparingLong(it -> Partitioner.mix(seed + executors.get(it).hashCode())))
+          .equals(Optional.of(worker));
+    };
   }
 
   /**

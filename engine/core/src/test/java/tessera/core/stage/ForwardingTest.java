@@ -1,5 +1,6 @@
 package tessera.core.stage;
 
+import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ class ForwardingTest {
   private static final Stage MAP = Stage.of("map", new byte[0], MAPS);
 
   private final StagesTest.MemoryDisk disk = new StagesTest.MemoryDisk();
+  private final List<String> ran = new ArrayList<>();
   private long version;
   private long tasksLeft = Long.MAX_VALUE;
 
@@ -59,6 +61,19 @@ class ForwardingTest {
 
     assertThat(stages.holders(gather()))
         .isEqualTo(IntStream.range(0, CELLS).map(cell -> 2 - cell / 50).toArray());
+  }
+
+  @Test
+  void cellsAreReadFromAnInboxWhileLostResultsAreMadeAgain() {
+    List<StageRunner> workers = workers(3);
+    new Stages(inTurn(workers)).require(MAP.forwarding(CELLS));
+    ran.clear();
+    ThreadedWorkers steps = inTurn(List.of(workers.get(2), workers.get(1)));
+
+    check(new Stages(steps));
+
+    assertThat(ran.subList(0, ran.lastIndexOf("map"))).filteredOn("gather"::equals).hasSize(50);
+    assertThat(steps.steps).as("a survey and the tasks").isEqualTo(2);
   }
 
   @Test
@@ -102,7 +117,7 @@ class ForwardingTest {
   }
 
   private Stage gather() {
-    return Stage.of("gather", new byte[0], CELLS).reading(map()).preferringCells(cell -> cell);
+    return Stage.of("gather", new byte[0], CELLS).reading(map()).withArguments(cell -> Wire.encode(Integer.class, cell)).preferringCells(cell -> cell);
   }
 
   private void check(Stages stages) {
@@ -135,21 +150,35 @@ class ForwardingTest {
     runner.define(
         "gather",
         (_, _) ->
-            task -> {
-              List<Block> blocks = task.readCell(0, task.index());
-              mayAbort();
-              return Wire.encode(
-                  long[].class,
-                  blocks.stream()
-                      .mapToLong(block -> Wire.decode(Long.class, block.bytes().read(new byte[0])))
-                      .toArray());
+            new Work() {
+              @Override
+              public byte[] run(Task task) {
+                return read(task);
+              }
+
+              @Override
+              public Optional<Integer> cellOf(byte[] argument) {
+                return Optional.of(Wire.decode(Integer.class, argument));
+              }
             });
     return runner;
+  }
+
+  private byte[] read(Task task) {
+    List<Block> blocks = task.readCell(0, task.index());
+    mayAbort();
+    ran.add("gather");
+    return Wire.encode(
+        long[].class,
+        blocks.stream()
+            .mapToLong(block -> Wire.decode(Long.class, block.bytes().read(new byte[0])))
+            .toArray());
   }
 
   /** Two sections, and one that is not forwarded. */
   private byte[] write(Task task) {
     mayAbort();
+    ran.add("map");
     task.output().digest(version);
     task.output().add(0, new byte[1], 0, 1);
     for (int at = 0; at < 2 * CELLS * BLOCKS; at++) {

@@ -31,7 +31,6 @@ import tessera.protocol.Wire;
 class StagesTest {
   private static final int MAPS = 24;
   private static final int BUCKETS = 8;
-  private static final int FREE_DEATHS = 3;
 
   /** Task t gives bucket b the number 100 t + b. */
   private static final Stage MAP = Stage.of("map", new byte[0], MAPS);
@@ -74,44 +73,6 @@ class StagesTest {
             "map 0", "map 1", "map 2", "map 3", "map 4", "map 5", "sum 0", "sum 1");
   }
 
-  /** Without copies, each death would cost four maps. */
-  @Test
-  void loadThatIsInterruptedAgainAndAgainComesToLoseNothing() {
-    List<StageRunner> workers = new ArrayList<>(workers(6));
-    Random random = new Random(1);
-    List<Integer> repeated = new ArrayList<>();
-    for (int death = 0; death < 40; death++) {
-      ran.clear();
-      ThreadedWorkers steps = inTurn(List.copyOf(workers));
-      beforeMap = (_, _) -> steps.clock.addAndGet(1000);
-      // So that every epoch has a wave.
-      Stage next = Stage.of("sum", bytes(death), 1).reading(MAP, _ -> new int[0]);
-      new Stages(steps).require(MAP, next);
-      repeated.add(ran.size() - 1);
-      if (death < FREE_DEATHS) {
-        assertThat(steps.answeredBytes).as("copied after %d deaths", death).hasValue(0);
-      }
-      workers.set(random.nextInt(workers.size()), worker());
-    }
-
-    assertThat(repeated.subList(0, FREE_DEATHS)).allMatch(count -> count > 0);
-    assertThat(repeated.stream().skip(10).mapToInt(count -> count).average().orElseThrow())
-        .isLessThan(0.5);
-    assertThat(sums(epoch(workers))).isEqualTo(SUMS);
-  }
-
-  @Test
-  void loadThatOnlyGainsWorkersCopiesNothing() {
-    List<StageRunner> workers = new ArrayList<>(workers(1));
-    for (int joined = 0; joined < 6; joined++) {
-      workers.add(worker());
-      ThreadedWorkers steps = inTurn(List.copyOf(workers));
-      new Stages(steps).require(MAP, MAP.identifiedBy(joined));
-
-      assertThat(steps.answeredBytes).hasValue(0);
-    }
-  }
-
   @Test
   void lostResultThatNothingMissingReadsIsNotComputedAgain() {
     List<StageRunner> workers = workers(4);
@@ -134,6 +95,20 @@ class StagesTest {
     assertThat(ran)
         .containsExactlyInAnyOrder("map 0", "map 1", "map 20", "map 21", "sum 0", "sum 1");
     assertThat(steps.answeredBytes).hasValue(0);
+  }
+
+  @Test
+  void taskWaitsForItsOwnInputsAloneAndThenGoesFirst() {
+    List<StageRunner> workers = workers(3);
+    epoch(workers).require(MAP);
+    Stage each = Stage.of("sum", new byte[0], BUCKETS).reading(MAP, task -> new int[] {3 * task});
+
+    epoch(workers.subList(1, 3)).require(each.preferring(_ -> 0));
+
+    // The second worker has map 6, and gets its turn only when the first must wait.
+    List<String> order = List.copyOf(ran);
+    assertThat(order).hasSize(3 + BUCKETS).endsWith("map 6", "sum 2");
+    assertThat(order.indexOf("sum 0")).isLessThan(order.indexOf("sum 4"));
   }
 
   @Test

@@ -41,23 +41,41 @@ final class Adoption {
   }
 
   /**
+   * In a load, givers go on with their tasks, so this asks again until it finds nothing new.
+   *
    * @param usedByRounds whether rounds read a result, other than a partition, from a worker
    */
   void fetch(Handover handover, BiPredicate<Offer, Integer> usedByRounds, TaskThreads threads)
       throws IOException {
     int[] givers = handover.givers();
     threads.forEach(
-        givers.length, (thread, item) -> fetch(handover, givers[item], usedByRounds, thread));
-  }
-
-  void await(BooleanSupplier condition, TaskThreads threads) throws IOException {
-    threads.forEach(
-        1,
-        (thread, _) -> {
-          while (!condition.getAsBoolean()) {
-            copies.pause(thread);
+        givers.length,
+        (thread, item) -> {
+          boolean found = true;
+          while (found) {
+            found = fetch(handover, givers[item], usedByRounds, thread) && !handover.isSpare();
           }
         });
+  }
+
+  /** Fetches whenever the load has got further here, since it then has on the givers too. */
+  void keepFetching(
+      Handover handover,
+      BiPredicate<Offer, Integer> usedByRounds,
+      BooleanSupplier over,
+      TaskThreads threads)
+      throws IOException {
+    do {
+      long seen = copies.changes();
+      fetch(handover, usedByRounds, threads);
+      threads.forEach(
+          1,
+          (thread, _) -> {
+            while (!over.getAsBoolean() && copies.changes() == seen) {
+              copies.pause(thread);
+            }
+          });
+    } while (!over.getAsBoolean());
   }
 
   byte[] answer(byte[] request) {
@@ -65,7 +83,8 @@ final class Adoption {
         request, () -> Wire.encode(Stock.class, new Stock(copies.offers(), rowsStage)));
   }
 
-  private void fetch(
+  /** Returns whether it has copied anything. */
+  private boolean fetch(
       Handover handover, int giver, BiPredicate<Offer, Integer> usedByRounds, TaskThread thread) {
     Stock stock = Wire.decode(Stock.class, copies.askStock(giver, thread));
     // Until then the giver may still know the graph as an earlier epoch cut it.
@@ -78,20 +97,20 @@ final class Adoption {
             .filter(each -> isPartition.test(each) && each.task() < handover.nextOwners().length)
             .filter(each -> handover.nextOwners()[each.task()] == handover.worker())
             .toList();
-    copies.fetch(handover, giver, partitions, thread);
+    boolean found = copies.fetch(handover, giver, partitions, thread);
     IntPredicate share = handover.shareOf(giver);
     List<Offer> others =
         stock.results.stream()
             .filter(each -> share.test(each.task()))
             .filter(isPartition.negate())
             // In a load a giver holds far more than it has time to send.
-            .filter(each -> handover.loaded() || each.stored().isEmpty())
+            .filter(each -> handover.loaded() || (each.needed() && each.stored().isEmpty()))
             .filter(
                 each ->
                     handover.loaded()
                         ? usedByRounds.test(each, giver)
                         : !handover.isSpare() || each.needsSpare(handover))
             .toList();
-    copies.fetch(handover, giver, others, thread);
+    return copies.fetch(handover, giver, others, thread) || found;
   }
 }

@@ -266,8 +266,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
       throws IOException {
     if (handover.isSpare() && !(handover.loaded() && settled)) {
       // What is built already must not stay without a copy while the lost part is made again.
-      adoption.fetch(handover, usedByRounds, threads);
-      adoption.await(() -> drafting || settled, threads);
+      adoption.keepFetching(handover, usedByRounds, () -> drafting || settled, threads);
     }
     adoption.fetch(handover, usedByRounds, threads);
     if (handover.isSpare() || !handover.loaded() || !settled) {

@@ -112,7 +112,6 @@ public final class AnyIdGraphTable implements KernelInput {
                 NameBlock.bytesFor(input),
                 localFiles,
                 machine));
-    runner.outlastsLoad(MergeBuckets.KIND);
     NameScan.define(
         runner,
         READ_LIST,

@@ -251,7 +251,10 @@ final class Epoch {
       }
       case DriverMessage.LoadProgressed(long parts) -> loadProgress += parts;
       case DriverMessage.LoadDelayed(long nanos) -> repeatedLoad.delayed(nanos);
-      case DriverMessage.LoadReached(var section) -> repeatedLoad.began(section, members(), now());
+      case DriverMessage.LoadReached(var section) -> {
+        repeatedLoad.began(section, members(), now());
+        rebalancing.loadReached(repeatedLoad.lostNanos(now()));
+      }
       case DriverMessage.OnOwners(boolean preparable) -> rebalancing.onOwners(preparable);
       case DriverMessage.AboutToPass(boolean endsRounds) -> {
         nextIsPass = true;

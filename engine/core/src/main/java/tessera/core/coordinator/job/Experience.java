@@ -8,6 +8,12 @@ final class Experience {
   /** Deaths that follow each other so closely are one loss. */
   private static final int BURST_TICKS = 2 * Ticks.PER_SECOND;
 
+  /** Machines that die together may end so many epochs. */
+  private static final int FREE_INTERRUPTIONS = 2;
+
+  /** Copying all that a load makes costs about as much as losing one worker in so many. */
+  private static final int WORKERS_PER_LOSS = 3;
+
   final Speeds speeds;
 
   private final TickClock clock;
@@ -21,6 +27,10 @@ final class Experience {
   private long unpreparableTicks;
   private double loadTicks;
   private int losses;
+
+  /** How many epochs deaths have ended. */
+  private int interruptions;
+
   private long lastDeathTick = -BURST_TICKS;
 
   Experience(TickClock clock) {
@@ -75,6 +85,7 @@ final class Experience {
   }
 
   void workersDied() {
+    interruptions++;
     losses += clock.now() - lastDeathTick < BURST_TICKS ? 0 : 1;
     lastDeathTick = clock.now();
   }
@@ -88,6 +99,18 @@ final class Experience {
     return keepsLosingWorkers()
         ? Math.sqrt(checkpointSeconds * age / losses)
         : Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * Whether a first load should copy every result that it still needs. As in ski rental, it does so
+   * once deaths have cost what that would, or once it has lost more time than it has kept. See
+   * journal/decisions/repairs-in-a-load.md.
+   */
+  boolean shouldCopyResults(int workers, long lostNanos) {
+    double age = (double) (clock.now() - begunTick) / Ticks.PER_SECOND;
+    return interruptions > FREE_INTERRUPTIONS
+        && (WORKERS_PER_LOSS * interruptions >= workers
+            || (losses > FREE_INTERRUPTIONS && 2 * (lostNanos / 1e9) > age));
   }
 
   /** One loss says nothing of the next. */

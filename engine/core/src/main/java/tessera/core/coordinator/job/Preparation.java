@@ -64,6 +64,7 @@ final class Preparation {
   private long now;
   private boolean loaded;
   private boolean lacksSpares;
+  private boolean copiesResults;
   private boolean failed;
   private @Nullable Plan plan;
 
@@ -249,16 +250,24 @@ final class Preparation {
     keepSpares();
   }
 
+  /** A first load is at a stage of tasks, and has lost so much time to faults. */
+  void loading(long lostNanos) {
+    if (!copiesResults && next.experience.shouldCopyResults(members.size(), lostNanos)) {
+      copiesResults = true;
+      wantSpares();
+    }
+  }
+
   /**
    * With a second copy of what is built, a recovery need not make the lost part again. A store has
-   * one.
+   * one, but not of the results that come before it.
    */
   void keepSpares() {
     if (lacksSpares
         && hasInputToFetch(metadata)
         && members.size() > 1
-        && metadata.spec().store().isEmpty()
-        && next.experience.keepsLosingWorkers()
+        && ((copiesResults && !loaded)
+            || (metadata.spec().store().isEmpty() && next.experience.keepsLosingWorkers()))
         && plan == null
         && !barrier.isPreparing()) {
       lacksSpares = false;

@@ -139,6 +139,13 @@ final class Rebalancing {
     }
   }
 
+  /** The load is at another section, and has lost so much time to faults. */
+  void loadReached(long lostNanos) {
+    if (loadsAll) {
+      preparation.loading(lostNanos);
+    }
+  }
+
   /** A round or a pass has reached its barrier. */
   void reached(long round, DriverEpoch.Results results) {
     balancer.reached(round, results.expectedRounds());
