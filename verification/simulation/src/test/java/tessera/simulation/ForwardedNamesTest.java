@@ -1,14 +1,12 @@
 package tessera.simulation;
 
-import tessera.testkit.world.Disk;
-import tessera.simulation.fault.LoadSteps;
-import java.time.Duration;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.simulation.StoredLoadTest.linesOf;
 
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,9 +16,11 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.jobs.pagerank.PageRank;
+import tessera.simulation.fault.LoadSteps;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.SingleJobRun;
+import tessera.testkit.world.Disk;
 import tessera.testkit.world.EventQueue;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;

@@ -1,9 +1,5 @@
 package tessera.simulation;
 
-import org.junit.jupiter.api.Tag;
-import tessera.api.Fields;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.MILLISECOND;
@@ -15,35 +11,33 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import tessera.api.Fields;
+import tessera.api.Options;
+import tessera.api.Program;
+import tessera.api.Tables;
+import tessera.graph.Graph;
+import tessera.graph.GraphInput;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
 import tessera.simulation.fault.LoadSteps;
+import tessera.testkit.cluster.Cluster;
+import tessera.testkit.cluster.SingleJobRun;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
 import tessera.testkit.world.World;
-import tessera.api.Codec;
-import tessera.api.FileInput;
-import tessera.api.Options;
-import tessera.api.Program;
-import tessera.api.Records;
-import tessera.api.Tables;
-import tessera.graph.Graph;
-import tessera.graph.GraphInput;
-import tessera.protocol.Event;
-import tessera.testkit.cluster.Cluster;
-import tessera.testkit.cluster.SingleJobRun;
-
 
 /** What a load does again when it loses workers, in lines that are parsed and steps that run. */
 @Tag("slow")
@@ -69,8 +63,8 @@ class RepairsTest {
   }
 
   /**
-   * At worst the next epoch asks what is held and what is built, makes all that is lost in one step,
-   * and repeats the layout. With a store it also lists that, and copies to it.
+   * At worst the next epoch asks what is held and what is built, makes all that is lost in one
+   * step, and repeats the layout. With a store it also lists that, and copies to it.
    */
   @ParameterizedTest
   @CsvSource({"false, 7", "true, 9"})
@@ -157,7 +151,12 @@ class RepairsTest {
                 cluster
                     .world()
                     .eventQueue()
-                    .after(5L * joined * SECOND, () -> {cluster.addWorker(); cluster.workers().getLast().setSlowness(40);});
+                    .after(
+                        5L * joined * SECOND,
+                        () -> {
+                          cluster.addWorker();
+                          cluster.workers().getLast().setSlowness(40);
+                        });
               }
             });
 
@@ -189,7 +188,9 @@ class RepairsTest {
           cluster = stage.cluster();
           cluster.world().addObserver(observer);
           if (store) {
-            stage.submission().replace(stage.submission().spec().withStore(World.SHARED + "/store"));
+            stage
+                .submission()
+                .replace(stage.submission().spec().withStore(World.SHARED + "/store"));
           }
         };
     return new SingleJobRun(() -> this::declare, List.of("--input", LINKS, "--ids", ids), files)

@@ -192,9 +192,7 @@ final class Backlog {
 
   /** In the driver: what to tell each worker, given an offer for each entry. */
   static Map<Integer, byte[]> shares(
-      List<Entry> entries,
-      List<Stage.Offer> offers,
-      Placement placement) {
+      List<Entry> entries, List<Stage.Offer> offers, Placement placement) {
     int workers = placement.workers();
     int[] counts = new int[workers];
     offers.forEach(offer -> counts[offer.worker()]++);
@@ -215,11 +213,7 @@ final class Backlog {
     boolean backsUp = !entries.stream().allMatch(Entry::pinned);
     Map<Integer, byte[]> shares = new HashMap<>();
     for (int worker = 0; worker < workers; worker++) {
-      Share share =
-          new Share(
-              byPart(own.get(worker)),
-              withMost(stealable.get(worker)),
-              backsUp);
+      Share share = new Share(byPart(own.get(worker)), withMost(stealable.get(worker)), backsUp);
       shares.put(worker, Wire.encode(Share.class, share));
     }
     return shares;

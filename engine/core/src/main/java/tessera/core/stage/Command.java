@@ -39,7 +39,8 @@ sealed interface Command {
    *
    * @param cells each worker's, if the stage is forwarding
    * @param storing where the results go that its tasks compute, besides their workers
-   * @param supersedes whether its results make those of its inputs unnecessary: see {@link Stage#stored}
+   * @param supersedes whether its results make those of its inputs unnecessary: see {@link
+   *     Stage#stored}
    */
   record Part(
       long stage,
@@ -48,7 +49,8 @@ sealed interface Command {
       byte[] shared,
       List<Source> inputs,
       List<Inbox.Cells> cells,
-      Optional<Storing> storing, boolean supersedes) {}
+      Optional<Storing> storing,
+      boolean supersedes) {}
 
   /** Files with this prefix. Unless {@code always}, only of results that took long to make. */
   record Storing(String prefix, boolean always) {}
@@ -88,8 +90,7 @@ sealed interface Command {
     static final Report EMPTY = of(List.of(), List.of(), 0);
 
     static Report of(List<Holding> holdings, List<Summary> summaries, long delayNanos) {
-      return new Report(
-          holdings, List.of(), summaries, List.of(), List.of(), delayNanos);
+      return new Report(holdings, List.of(), summaries, List.of(), List.of(), delayNanos);
     }
 
     Report with(Report other) {

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tessera.protocol.Placement;
 
@@ -201,7 +200,8 @@ final class Lineage {
         stage.shared,
         inputs,
         cells,
-        stored.storingOf(stage), stage.storing == Stage.Storing.ALWAYS);
+        stored.storingOf(stage),
+        stage.storing == Stage.Storing.ALWAYS);
   }
 
   private List<Missing> inputsFirst() {

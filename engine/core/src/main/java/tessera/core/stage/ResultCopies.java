@@ -1,9 +1,9 @@
 package tessera.core.stage;
 
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -19,9 +19,9 @@ import tessera.core.step.TaskThread;
 import tessera.protocol.Wire;
 
 /**
- * Copies whole results to a worker ahead of a move, or as spares, beside any steps. They come from the job's
- * store if they are there, since a giver may be slow, or about to go, and has many takers. The next
- * epoch finds the copies when it asks what the workers hold.
+ * Copies whole results to a worker ahead of a move, or as spares, beside any steps. They come from
+ * the job's store if they are there, since a giver may be slow, or about to go, and has many
+ * takers. The next epoch finds the copies when it asks what the workers hold.
  */
 public final class ResultCopies {
   /** A copy is only a convenience, so it may take at most this fraction of a disk's free space. */

@@ -335,7 +335,7 @@ final class ResultStore {
 
     /** None if the file cannot be read whole. */
     List<Block> read(String location, int task, LocalFile into, TaskThread thread) {
-      Optional<FileStore.Reader> file = ask(thread, () -> environment.files().open(location));
+      Optional<FileStore.Reader> file = ask(thread, () -> openWhole(location));
       if (file.isEmpty()) {
         return List.of();
       }
@@ -345,6 +345,12 @@ final class ResultStore {
         LOG.warn("cannot read {}: {}", location, e.toString());
         return List.of();
       }
+    }
+
+    private FileStore.Reader openWhole(String location) throws IOException {
+      FileStore.Reader file = environment.files().open(location);
+      file.expect(0, Long.MAX_VALUE);
+      return file;
     }
 
     /**

@@ -39,7 +39,6 @@ final class Results {
 
   private final Map<Long, Inbox> inboxes = new TreeMap<>();
 
-
   /** By stage, the file for copies that are made beside steps. */
   private final Map<Long, LocalFile> copyFiles = new HashMap<>();
 

@@ -180,7 +180,8 @@ public final class Stage {
 
   /**
    * Has its results copied to the job's store. That pays if each draws on all of an earlier stage,
-   * so that making one again would need all that was lost of that stage too. Once it is whole, its inputs get no spare copies, and a worker that leaves does not hand them over.
+   * so that making one again would need all that was lost of that stage too. Once it is whole, its
+   * inputs get no spare copies, and a worker that leaves does not hand them over.
    */
   public Stage stored() {
     return with(copy -> copy.storing = Storing.ALWAYS);

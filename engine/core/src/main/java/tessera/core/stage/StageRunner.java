@@ -6,14 +6,11 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
@@ -51,7 +48,6 @@ public final class StageRunner {
   private final Map<String, BiFunction<byte[], Placement.Machine, Work>> kinds = new HashMap<>();
   private final Map<Long, byte[]> decisions = new TreeMap<>();
   Optional<Sequel> sequel = Optional.empty();
-
 
   public StageRunner(LocalFiles files) {
     this.files = files;

@@ -303,8 +303,7 @@ public final class Stages {
             .filter(stage -> stage.identity() == plan.parts().getLast().stage())
             .map(stage -> MAX_SUMMARY_BYTES / stage.tasks())
             .orElse(0);
-    Command.Report made =
-        run(new Command.Run(plan.parts(), summaryBytes), plan.shares());
+    Command.Report made = run(new Command.Run(plan.parts(), summaryBytes), plan.shares());
     holdings.addAll(made.holdings());
     stored.made(made.holdings());
     steps.progressed(made.holdings().size());

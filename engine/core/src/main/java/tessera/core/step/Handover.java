@@ -67,7 +67,10 @@ public record Handover(
   public IntPredicate shareOf(int giver) {
     List<Integer> heirs = Arrays.stream(heirsOf(giver)).boxed().toList();
     return item -> {
-      if (!heirs.isEmpty() && item < nextOwners.length && placement.ownerOf(item) == giver && nextOwners[item] >= 0) {
+      if (!heirs.isEmpty()
+          && item < nextOwners.length
+          && placement.ownerOf(item) == giver
+          && nextOwners[item] >= 0) {
         return nextOwners[item] == worker;
       }
       long seed = Partitioner.mix(item + 1L);

@@ -1,11 +1,11 @@
 package tessera.core.stage;
 
-import java.util.Optional;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -117,7 +117,10 @@ class ForwardingTest {
   }
 
   private Stage gather() {
-    return Stage.of("gather", new byte[0], CELLS).reading(map()).withArguments(cell -> Wire.encode(Integer.class, cell)).preferringCells(cell -> cell);
+    return Stage.of("gather", new byte[0], CELLS)
+        .reading(map())
+        .withArguments(cell -> Wire.encode(Integer.class, cell))
+        .preferringCells(cell -> cell);
   }
 
   private void check(Stages stages) {
