@@ -121,6 +121,17 @@ public final class Vertices extends IdIndex {
     return sources[first >>> 6] & inRange(first, from, to);
   }
 
+  /** Lists the vertices with edges in a range, and counts them. */
+  public int listSources(int from, int to, int[] into) {
+    int count = 0;
+    for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
+      for (long rest = withEdges(first, from, to); rest != 0; rest &= rest - 1) {
+        into[count++] = first + Long.numberOfTrailingZeros(rest);
+      }
+    }
+    return count;
+  }
+
   /** As {@link #withEdges}, for the vertices that have none. */
   public long withoutEdges(int first, int from, int to) {
     return ~sources[first >>> 6] & inRange(first, from, to);

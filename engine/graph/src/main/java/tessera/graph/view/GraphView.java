@@ -113,7 +113,7 @@ final class GraphView implements Graph.View, Import.Rows, ScratchSpace {
   public IntToDoubleFunction valuesOf(DoubleTable table) {
     try (VertexCursor cursor = cursor(Graph.Scope.ALL_VERTICES)) {
       VertexColumn column = cursor.column(table);
-      return index -> column.merger().toDouble(column.get(index));
+      return index -> column.merger().toDouble(column.get(index, -1));
     }
   }
 

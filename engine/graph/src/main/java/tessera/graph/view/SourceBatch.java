@@ -27,18 +27,17 @@ final class SourceBatch {
   /** The units of an exact sum in 1; for another merge, 1. */
   private final double scale;
 
+  private final int[] sources;
   private final double[] sent;
   private final double[] outWeights;
   private int count;
   private long magnitude;
 
-  /** The summed magnitudes of what the edges will carry, in units. NaN if a value is. */
-  private double roughUnits;
-
   SourceBatch(Vertices vertices, Merger merger, int capacity) {
     this.vertices = vertices;
     this.merger = merger;
     scale = merger.isExact() ? 1 / merger.toDouble(1) : 1;
+    sources = new int[capacity];
     sent = new double[capacity];
     outWeights = new double[capacity];
   }
@@ -55,15 +54,14 @@ final class SourceBatch {
       int to,
       long[] values,
       int firstSlot) {
+    count = vertices.listSources(from, to, sources);
+    evaluate(cursor, value);
     if (merger.isExact() && !vertices.hasWeights()) {
-      evaluateAndRound(cursor, value, from, to, values, firstSlot);
-      if (roughUnits < MAX_QUICK_UNITS) {
-        magnitude = (long) roughUnits;
+      double units = round(values, firstSlot);
+      if (units < MAX_QUICK_UNITS) {
+        magnitude = (long) units;
         return count;
       }
-
-    } else {
-      evaluateOnly(cursor, value, from, to);
     }
     magnitude =
         vertices.hasWeights() ? copyChecked(values, firstSlot) : convertChecked(values, firstSlot);
@@ -84,43 +82,27 @@ final class SourceBatch {
     }
   }
 
-  /** What it writes to the slots is right only if the magnitudes turn out to be small enough. */
-  private void evaluateAndRound(
-      VertexCursor cursor,
-      ToDoubleFunction<Graph.Vertex> value,
-      int from,
-      int to,
-      long[] values,
-      int firstSlot) {
-    int sources = 0;
-    double units = 0;
-    for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
-      for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
-        cursor.atSource(first + Long.numberOfTrailingZeros(rest));
-        double degree = (double) cursor.outDegree();
-        double each = value.applyAsDouble(cursor);
-        double shifted = each * scale + ROUNDING;
-        sent[sources] = each;
-        outWeights[sources] = degree;
-        values[firstSlot + sources++] = Double.doubleToRawLongBits(shifted) - ROUNDING_BITS;
-        units += Math.abs(shifted - ROUNDING) * degree;
-      }
+  /** A counted loop, out of which the compiler moves all that the kernel looks up. */
+  private void evaluate(VertexCursor cursor, ToDoubleFunction<Graph.Vertex> value) {
+    int firstPosition = count == 0 ? 0 : vertices.subset().positionOf(sources[0]);
+    for (int i = 0; i < count; i++) {
+      outWeights[i] = cursor.atSource(sources[i], firstPosition + i).outWeight();
+      sent[i] = value.applyAsDouble(cursor);
     }
-    count = sources;
-    roughUnits = units;
   }
 
-  private void evaluateOnly(
-      VertexCursor cursor, ToDoubleFunction<Graph.Vertex> value, int from, int to) {
-    int sources = 0;
-    for (int first = from & -Long.SIZE; first < to; first += Long.SIZE) {
-      for (long rest = vertices.withEdges(first, from, to); rest != 0; rest &= rest - 1) {
-        int vertex = first + Long.numberOfTrailingZeros(rest);
-        sent[sources] = value.applyAsDouble(cursor.atSource(vertex));
-        outWeights[sources++] = vertices.outWeight(vertex);
-      }
+  /**
+   * Returns the summed magnitudes of what the edges will carry, in units, or NaN if a value is
+   * that. What it writes to the slots is right only if they are small enough.
+   */
+  private double round(long[] values, int firstSlot) {
+    double units = 0;
+    for (int i = 0; i < count; i++) {
+      double shifted = sent[i] * scale + ROUNDING;
+      values[firstSlot + i] = Double.doubleToRawLongBits(shifted) - ROUNDING_BITS;
+      units += Math.abs(shifted - ROUNDING) * outWeights[i];
     }
-    count = sources;
+    return units;
   }
 
   private long convertChecked(long[] values, int first) {

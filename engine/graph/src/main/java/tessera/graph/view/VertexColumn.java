@@ -37,8 +37,9 @@ final class VertexColumn {
     return merger;
   }
 
-  long get(int vertex) {
-    return frozen[subset == null ? vertex : subset.positionOf(vertex)];
+  /** The vertex's position in the subset is worked out if it is negative. */
+  long get(int vertex, int position) {
+    return frozen[subset == null ? vertex : position < 0 ? subset.positionOf(vertex) : position];
   }
 
   /** Merges the first few values, of which there is at least one, and sends them as one update. */

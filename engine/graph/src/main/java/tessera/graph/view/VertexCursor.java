@@ -23,6 +23,10 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   private final @Nullable VertexRows<?>[] rowsByTable;
   private int vertex;
   private long outDegree;
+
+  /** In the vertices' subset, or -1 if that has not been worked out. */
+  private int position;
+
   private boolean closed;
 
   VertexCursor(Graph graph, EdgePartition partition, KernelRun run, Graph.Scope scope) {
@@ -47,7 +51,7 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
   }
 
   VertexCursor at(int number) {
-    return at(number, vertices.outDegree(number));
+    return at(number, vertices.outDegree(number), -1);
   }
 
   /**
@@ -55,15 +59,21 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
    * branch that a kernel has for the other vertices from the loop over sources.
    */
   VertexCursor atSource(int number) {
-    return at(number, Math.max(1, vertices.outDegree(number)));
+    return at(number, Math.max(1, vertices.outDegree(number)), -1);
+  }
+
+  /** The same for a caller that knows its position among the sources. */
+  VertexCursor atSource(int number, int amongSources) {
+    return at(number, Math.max(1, vertices.outDegree(number)), amongSources);
   }
 
   /** For a vertex that has no edges. */
   VertexCursor atSink(int number) {
-    return at(number, 0);
+    return at(number, 0, 0);
   }
 
-  private VertexCursor at(int number, long degree) {
+  private VertexCursor at(int number, long degree, int amongSources) {
+    position = amongSources;
     vertex = number;
     outDegree = degree;
     return this;
@@ -91,13 +101,13 @@ public final class VertexCursor implements Graph.Vertex, AutoCloseable {
 
   @Override
   public long get(LongTable table) {
-    return column(table).get(vertex);
+    return column(table).get(vertex, position);
   }
 
   @Override
   public double get(DoubleTable table) {
     VertexColumn column = column(table);
-    return column.merger().toDouble(column.get(vertex));
+    return column.merger().toDouble(column.get(vertex, position));
   }
 
   @Override
