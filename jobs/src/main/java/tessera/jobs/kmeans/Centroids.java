@@ -67,9 +67,7 @@ final class Centroids {
   Groups groups() {
     Groups known = groups;
     if (known == null) {
-      // Every kernel that helps gets an equal one, but only one may keep its filters.
-      Groups built = Groups.of(this, grouping);
-      known = grouping.once("groups", () -> built);
+      known = Groups.of(this, grouping);
       groups = known;
     }
     return known;

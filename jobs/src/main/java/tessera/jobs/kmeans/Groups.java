@@ -2,6 +2,8 @@ package tessera.jobs.kmeans;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -9,9 +11,14 @@ import java.util.stream.Stream;
  * The upper level of a two-level search, as in an inverted file: k centroids, clustered into about
  * √k groups. Each worker builds it from the centroids alone, in a fixed order, so all have the
  * same. Its kernels share that work.
+ *
+ * <p>In many dimensions the mean of unrelated vectors lies near the middle, where it is among the
+ * nearest for every point. So a group's centre is its mean moved outwards: to one radius for all
+ * groups, or to that of its own members, which suits few dimensions. A trial shows which of the two
+ * gives more even groups.
  */
 record Groups(Centroids centres, DistanceBounds members) {
-  private static final int ITERATIONS = 3;
+  private static final int ITERATIONS = 4;
 
   /** How many centroids a kernel takes at a time. */
   private static final int PIECE = 2048;
@@ -22,34 +29,56 @@ record Groups(Centroids centres, DistanceBounds members) {
   }
 
   static Groups of(Centroids centroids, SharedWork work) {
-    Centroids centres = work.once("seeds", () -> seeds(centroids));
-    double[] middle =
-        work.once("middle", () -> mean(IntStream.range(0, centroids.count()).toArray(), centroids));
-    List<int[]> members = List.of();
-    for (int iteration = 0; iteration < ITERATIONS; iteration++) {
-      Centroids before = centres;
-      List<int[]> nearest =
-          work.each(
-              "search " + iteration,
-              Math.ceilDiv(centroids.count(), PIECE),
-              piece -> nearest(before, centroids, piece * PIECE));
-      List<int[]> groups = work.once("members " + iteration, () -> membersOf(before, nearest));
+    int[] all = IntStream.range(0, centroids.count()).toArray();
+    double[] middle = work.once("middle", () -> mean(all, centroids));
+    double radius = work.once("radius", () -> radius(all, centroids, middle));
+    Centroids plain = work.once("plain", () -> seeds(centroids, seed -> seed));
+    Centroids even =
+        work.once("even", () -> seeds(centroids, seed -> atRadius(seed, middle, radius)));
+    List<int[]> ofPlain = membersOf(plain, centroids, work, "plain");
+    List<int[]> ofEven = membersOf(even, centroids, work, "even");
+    boolean isEven = searchCost(ofEven) < searchCost(ofPlain);
+    Function<int[], double[]> centreOf =
+        group ->
+            atRadius(
+                mean(group, centroids), middle, isEven ? radius : radius(group, centroids, middle));
+    List<int[]> members = isEven ? ofEven : ofPlain;
+    for (int iteration = 1; ; iteration++) {
+      List<int[]> groups = members;
       List<double[]> moved =
           work.each(
-              "means " + iteration,
-              groups.size(),
-              group -> centre(groups.get(group), centroids, middle));
-      centres = work.once("centres " + iteration, () -> new Centroids(moved));
-      members = groups;
+              "means " + iteration, groups.size(), group -> centreOf.apply(groups.get(group)));
+      Centroids centres = work.once("centres " + iteration, () -> new Centroids(moved));
+      if (iteration == ITERATIONS) {
+        return work.once(
+            "groups", () -> new Groups(centres, new DistanceBounds(centroids, groups)));
+      }
+      members = membersOf(centres, centroids, work, "" + iteration);
     }
-    return new Groups(centres, new DistanceBounds(centroids, members));
   }
 
-  private static Centroids seeds(Centroids centroids) {
+  private static Centroids seeds(Centroids centroids, UnaryOperator<double[]> move) {
     int count = countFor(centroids.count());
     return new Centroids(
         IntStream.range(0, count)
-            .mapToObj(group -> centroids.row((int) ((long) group * centroids.count() / count))));
+            .mapToObj(group -> centroids.get((int) ((long) group * centroids.count() / count)))
+            .map(move)
+            .toList());
+  }
+
+  /** Of searching each centroid's own group. */
+  private static long searchCost(List<int[]> groups) {
+    return groups.stream().mapToLong(group -> (long) group.length * group.length).sum();
+  }
+
+  private static List<int[]> membersOf(
+      Centroids centres, Centroids centroids, SharedWork work, String name) {
+    List<int[]> nearest =
+        work.each(
+            "search " + name,
+            Math.ceilDiv(centroids.count(), PIECE),
+            piece -> nearest(centres, centroids, piece * PIECE));
+    return work.once("members " + name, () -> collect(centres, nearest));
   }
 
   /** The groups of one piece of the centroids. */
@@ -64,7 +93,7 @@ record Groups(Centroids centres, DistanceBounds members) {
     return groups;
   }
 
-  private static List<int[]> membersOf(Centroids centres, List<int[]> nearest) {
+  private static List<int[]> collect(Centroids centres, List<int[]> nearest) {
     List<IntStream.Builder> groups =
         Stream.generate(IntStream::builder).limit(centres.count()).toList();
     int index = 0;
@@ -79,21 +108,20 @@ record Groups(Centroids centres, DistanceBounds members) {
         .toList();
   }
 
-  /**
-   * The group's mean, moved out to its members' distance from the middle. In many dimensions the
-   * mean of a large group lies near the middle, where it would be among the nearest for every
-   * point.
-   */
-  private static double[] centre(int[] group, Centroids centroids, double[] middle) {
-    double[] centre = mean(group, centroids);
+  private static double radius(int[] group, Centroids centroids, double[] middle) {
     double total = 0;
     for (int index : group) {
       total += Centroids.distance(centroids.get(index), middle);
     }
-    double own = Centroids.distance(centre, middle);
-    double stretch = own > 0 ? total / group.length / own : 1;
-    Arrays.setAll(centre, i -> middle[i] + stretch * (centre[i] - middle[i]));
-    return centre;
+    return total / group.length;
+  }
+
+  private static double[] atRadius(double[] place, double[] middle, double radius) {
+    double own = Centroids.distance(place, middle);
+    double stretch = own > 0 ? radius / own : 1;
+    double[] moved = new double[place.length];
+    Arrays.setAll(moved, i -> middle[i] + stretch * (place[i] - middle[i]));
+    return moved;
   }
 
   private static double[] mean(int[] group, Centroids centroids) {
