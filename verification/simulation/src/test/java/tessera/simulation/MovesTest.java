@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -205,9 +204,8 @@ class MovesTest {
     assertThat(ranTasks).isFalse();
   }
 
-  /** Passes only while its bug shows. Once it is named, the worker is quick enough to hand over. */
+  /** Once it is named, the worker is quick enough to hand over. */
   @Test
-  @Tag("known-bug")
   void workerThatIsStarvedDuringTheSetUpOfAMoveHandsItsPartitionsOver() {
     workers = 8;
     Ending ending =
@@ -223,7 +221,7 @@ class MovesTest {
             });
 
     assertThat(figures(ending, "moved", "workers")).containsExactly(6.0);
-    assertThat(ranTasks).as("its partitions are made again").isTrue();
+    assertThat(ranTasks).as("its partitions are made again").isFalse();
   }
 
   @Test

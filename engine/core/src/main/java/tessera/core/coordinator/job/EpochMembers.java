@@ -110,15 +110,21 @@ final class EpochMembers {
    * @param moving whether the last epoch ended by choice
    */
   boolean tryChoose(List<Member> candidates, boolean moving) {
-    List<Member> usable = moving || tight ? candidates : executors.withoutBusyNewcomers(candidates);
+    Optional<List<Member>> aimed =
+        aim.filter(_ -> moving && aimIsDue).map(JobMetadata.Owners::members);
+    // Any worker can take a load's tasks, and a serving job's copies.
+    boolean fewAreOfUse =
+        metadata.job().serves()
+            || (metadata.inputs.get().isEmpty() && !experience.haveOwnersBegun());
+    List<Member> usable =
+        tight || (moving && (aimed.isEmpty() || metadata.job().serves()))
+            ? candidates
+            : executors.withoutUnreadyNewcomers(candidates, aimed.orElse(List.of()), fewAreOfUse);
     Optional<List<Member>> ready =
         executors
             .acquire(usable, health.choose(usable, least()))
             .filter(some -> room.mayFit(health.choose(some, least()), clock.now()));
-    List<Member> planned =
-        aim.filter(_ -> moving && aimIsDue)
-            .map(JobMetadata.Owners::members)
-            .orElseGet(this::holdersOfLoad);
+    List<Member> planned = aimed.orElseGet(this::holdersOfLoad);
     ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
     return ready.isPresent();
   }

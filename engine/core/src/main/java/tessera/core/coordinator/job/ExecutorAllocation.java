@@ -1,10 +1,12 @@
 package tessera.core.coordinator.job;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.JobHealth;
 import tessera.core.health.Judge;
@@ -43,6 +45,9 @@ final class ExecutorAllocation {
    * A job reserves this much more than a heap that it has outgrown. It gets more if more is free.
    */
   private static final double GROWTH = 1.125;
+
+  /** By then an idle executor has warmed itself up. */
+  private static final int WARMING_TICKS = 20 * Ticks.PER_SECOND;
 
   private static final long NOT_WAITING = -1;
 
@@ -247,16 +252,31 @@ final class ExecutorAllocation {
   }
 
   /**
-   * The workers that a recovery can use. It does not wait for a newcomer's JVM to start. One that
-   * has restarted starts every job's executor at once, and all would wait while those compete for
-   * its cores. Such workers join later, by a move.
+   * The workers that an epoch can use which is not for newcomers' sake. It does not wait for a JVM
+   * to start. One that has restarted starts every job's executor at once, and all would wait while
+   * those compete for its cores. Such workers join later, by a move.
+   *
+   * @param planned newcomers that it needs
+   * @param fewAreOfUse if not, it also does without a few whose code is cold, since every step
+   *     would wait for them
    */
-  List<Member> withoutBusyNewcomers(List<Member> eligible) {
-    Set<Member> before =
-        Set.copyOf(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
-    List<Member> rest =
-        eligible.stream().filter(each -> before.contains(each) || !isBusy(each)).toList();
-    return health.canMakeDoWith(rest, eligible) ? rest : eligible;
+  List<Member> withoutUnreadyNewcomers(
+      List<Member> eligible, List<Member> planned, boolean fewAreOfUse) {
+    Set<Member> kept =
+        new HashSet<>(metadata.owners.get().map(JobMetadata.Owners::members).orElse(eligible));
+    kept.addAll(planned);
+    List<Member> ready =
+        eligible.stream().filter(each -> kept.contains(each) || !isBusy(each)).toList();
+    List<Member> warm =
+        ready.stream()
+            .filter(
+                each -> kept.contains(each) || failureDetector.ticksAlive(each) >= WARMING_TICKS)
+            .toList();
+    boolean few = Newcomers.MEMBERS_PER_HELPER * (ready.size() - warm.size()) <= warm.size();
+    return Stream.of(few && !fewAreOfUse ? warm : ready, ready)
+        .filter(rest -> health.canMakeDoWith(rest, eligible))
+        .findFirst()
+        .orElse(eligible);
   }
 
   private boolean isBusy(Member worker) {

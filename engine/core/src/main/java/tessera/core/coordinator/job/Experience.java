@@ -14,6 +14,9 @@ final class Experience {
   /** Copying all that a load makes costs about as much as losing one worker in so many. */
   private static final int WORKERS_PER_LOSS = 3;
 
+  /** Reloading one worker's partitions takes about an eighth as long as loading them all. */
+  static final int RELOADS_PER_LOAD = 8;
+
   final Speeds speeds;
 
   private final TickClock clock;
@@ -55,13 +58,14 @@ final class Experience {
     unpreparableTicks += preparable ? 0 : 1;
   }
 
+  /** Counts time of the first load, in any epoch, that was not spent waiting for slow members. */
   void loaded(double ticks) {
     loadTicks += ticks;
   }
 
-  /** How long the first load has taken in all epochs, less its waiting for slow members. */
-  double loadTicks() {
-    return loadTicks;
+  /** About how long it would take to make again what one member has of the first load. */
+  double reloadTicks() {
+    return loadTicks / RELOADS_PER_LOAD;
   }
 
   /** Whether a first load is at work that a next owner can do beside other steps. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.catalog.StagedPieces;
@@ -41,6 +42,9 @@ import tessera.protocol.TableInfo;
 final class JobCompletion {
   private static final Duration OUTAGE_PAUSE = Duration.ofSeconds(2);
 
+  /** How often the leader looks for the directory of a checkpoint that cannot be written. */
+  private static final int STUCK_SAVE_TICKS = 5 * Ticks.PER_SECOND;
+
   /** The job's checkpoint files, which are kept for as long as it may run again. */
   final Dataset dataset;
 
@@ -58,6 +62,7 @@ final class JobCompletion {
   private boolean stopping;
   private boolean recordingTable;
   private boolean remaking;
+  private long stuckSaveTicks;
   private List<String> failedOn = List.of();
   private String waitingFor = "";
 
@@ -225,6 +230,18 @@ final class JobCompletion {
             DatasetDirectory.sharedLocation(metadata.spec()).stream(),
             StoreLayout.of(metadata.spec()).map(StoreLayout::jobDirectory).stream())
         .toList();
+  }
+
+  /**
+   * At each tick of an epoch. Workers retry a save for ever, but never make a directory in {@code
+   * --checkpoints}.
+   */
+  void watchSave(Supplier<Optional<String>> problem) {
+    boolean stuck = !metadata.spec().savesOnWorkers() && problem.get().isPresent();
+    stuckSaveTicks = stuck ? stuckSaveTicks + 1 : 0;
+    if (stuck && stuckSaveTicks % STUCK_SAVE_TICKS == 0) {
+      workerMissed();
+    }
   }
 
   /**

@@ -1,15 +1,12 @@
 package tessera.core.coordinator.job;
 
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.health.Decision;
-import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Phases.Phase;
@@ -17,7 +14,6 @@ import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
 import tessera.core.spi.Launcher;
 import tessera.core.store.Dataset;
-import tessera.core.store.SegmentSearch;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Event.Field;
@@ -65,12 +61,11 @@ public final class JobRun implements Launcher.Listener {
   /** How long holders that were out of reach are given before the next attempt. */
   private static final int RESTORE_PAUSE_TICKS = 2 * Ticks.PER_SECOND;
 
-  /** How often the leader looks for the directory of a checkpoint that cannot be written. */
-  private static final int STUCK_SAVE_TICKS = 5 * Ticks.PER_SECOND;
-
   private final CheckpointCoordinator checkpoints;
   private final ExecutorAllocation executors;
   private final JobHealth health;
+  private final MachineEvents machines;
+  private final Callers callers;
 
   private final TickClock clock;
   private final JobMetadata metadata;
@@ -80,9 +75,6 @@ public final class JobRun implements Launcher.Listener {
   private final EpochFactory epochs;
   private final EpochMembers members;
   private final Attempts attempts;
-
-  /** Since the last restore that succeeded. Each further attempt finds the same. */
-  private final Set<SegmentSearch.BadCopy> reportedBad = new HashSet<>();
 
   private @Nullable Epoch epoch;
   private JobState state = JobState.WAITING;
@@ -99,7 +91,6 @@ public final class JobRun implements Launcher.Listener {
 
   private long lastEpochsRound;
   private long notBeforeTick;
-  private long stuckSaveTicks;
 
   JobRun(
       TickClock clock,
@@ -122,6 +113,8 @@ public final class JobRun implements Launcher.Listener {
     this.readiness = readiness;
     this.epochs = epochs;
     this.members = members;
+    callers = new Callers(metadata, checkpoints.calls, checkpoints.replies);
+    machines = new MachineEvents(health, metadata.events);
     attempts = new Attempts(clock, metadata, health, members);
     lastEpochsRound = metadata.lastRound();
     over = metadata.ending.get().isPresent();
@@ -134,35 +127,21 @@ public final class JobRun implements Launcher.Listener {
 
   public void tick() {
     checkpoints.replies.tick();
-    if (!over) {
-      health.takeFindings().forEach(this::announce);
-    } else if (state() == JobState.DONE) {
-      checkpoints.calls.outputCommitted(notRunning());
-      checkpoints.replies.sendAll();
-    } else if (state().stopped()) {
-      checkpoints.replies.giveUp(new Reply.Busy());
-      checkpoints.calls.refuseAll(notRunning());
+    if (over) {
+      callers.settle(state());
+    } else {
+      machines.announceSlowMachines();
     }
     if (epoch != null) {
       reportRecoveryOnceAnswering();
       attempts.noteProgress(epoch);
-      checkStuckSave(epoch);
+      completion.watchSave(epoch::saveProblem);
       epoch.tick().ifPresent(this::handle);
       epoch().flatMap(attempts::gatheredFailures).ifPresent(this::recoverOrFail);
     } else {
       tryStartEpoch();
     }
     notePhase();
-  }
-
-  /** Workers retry a save for ever, but never make a directory in {@code --checkpoints}. */
-  private void checkStuckSave(Epoch present) {
-    Optional<String> problem =
-        metadata.spec().savesOnWorkers() ? Optional.empty() : present.saveProblem();
-    stuckSaveTicks = problem.isPresent() ? stuckSaveTicks + 1 : 0;
-    if (problem.isPresent() && stuckSaveTicks % STUCK_SAVE_TICKS == 0) {
-      completion.workerMissed();
-    }
   }
 
   /** Takes a message from the present epoch's driver. */
@@ -255,13 +234,11 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void epochFailed(String cause) {
+    reportRecovery();
     replaceEpoch(cause, true);
   }
 
   private void replaceEpoch(String cause, boolean fault) {
-    if (fault) {
-      reportRecovery();
-    }
     closeEpoch();
     downtime.began(cause, fault);
     state = JobState.RECOVERING;
@@ -320,14 +297,7 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void restored(RestorePlan.Result result, String slowestWorker) {
-    for (SegmentSearch.BadCopy copy : result.bad()) {
-      if (reportedBad.add(copy)) {
-        metadata.events.add(
-            "bad_copy",
-            Field.of("file", copy.file().fileName()),
-            Field.of("holder", copy.holder()));
-      }
-    }
+    machines.announce(result.bad());
     if (!result.isWhole() && checkpoints.state.isRestoreOutdated()) {
       epochFailed("its checkpoint was re-replicated during the restore");
     } else if (!result.lost().isEmpty()) {
@@ -343,7 +313,7 @@ public final class JobRun implements Launcher.Listener {
         checkpoints.state.saveNextRound();
         checkpoints.replies.noteRecovery();
       }
-      reportedBad.clear();
+      machines.restoreSucceeded();
       attempts.epochRestored();
       downtime.ended(epoch().orElseThrow().barrier.epoch, slowestWorker);
       reportRecoveryOnceAnswering();
@@ -405,32 +375,22 @@ public final class JobRun implements Launcher.Listener {
     checkpoints.calls.programReturned();
     metadata.events.phases.enter(publication.isPresent() ? Phase.OUTPUT : phase());
     end();
-    if (!checkpoints.calls.awaitsOutput()) {
-      checkpoints.calls.refuseAll(notRunning());
-    }
+    callers.refuseUnlessAwaitingOutput();
     completion.finish(publication, written);
   }
 
   private void fail(Failure failure, List<String> workers) {
-    end(notRunning());
+    end();
+    callers.refuseAll();
     attempts.forget();
     completion.fail(failure, workers);
   }
 
-  /** Ends the epoch, begins no other, and gives every open call this answer. */
-  private void end(Reply refusal) {
-    end();
-    checkpoints.calls.refuseAll(refusal);
-  }
-
+  /** Ends the epoch, and begins no other. */
   private void end() {
     over = true;
     endEpoch();
     waitingFor = "";
-  }
-
-  private Reply notRunning() {
-    return Reply.error(name() + " is not running");
   }
 
   private Optional<Epoch> epoch() {
@@ -440,15 +400,6 @@ public final class JobRun implements Launcher.Listener {
   /** The last round to reach its barrier. */
   private long round() {
     return epoch != null ? epoch.round() : lastEpochsRound;
-  }
-
-  private void announce(HealthLedger.Finding finding) {
-    metadata.events.add(
-        "slow_machine",
-        Field.of("worker", finding.worker().name()),
-        Field.of("host", finding.worker().host()),
-        Field.of("resource", finding.resource().label()),
-        Field.of("message", finding.measurement()));
   }
 
   private void notePhase() {
@@ -478,7 +429,7 @@ public final class JobRun implements Launcher.Listener {
 
   private void closeEpoch() {
     if (epoch != null) {
-      health.takeFindings().forEach(this::announce);
+      machines.announceSlowMachines();
       lastEpochsRound = epoch.round();
       attempts.noteProgress(epoch);
 
@@ -574,21 +525,14 @@ public final class JobRun implements Launcher.Listener {
   }
 
   public void call(Request.Call call, Consumer<Reply> client) {
-    if (call.submission().filter(meant -> meant != metadata.spec().submission()).isPresent()) {
-      client.accept(Reply.error("a later job took the name " + name() + ", so this one is gone"));
-    } else if (over && !checkpoints.calls.awaitsOutput()) {
-      client.accept(notRunning());
-    } else if (!metadata.job().serves()) {
-      client.accept(Reply.badInput(call.job() + " takes no outside reads or updates"));
-    } else {
-      checkpoints.replies.admit(call, checkpoints.calls, client);
-    }
+    callers.admit(call, over, client);
   }
 
   /** Stops the job, unless it is too late for that. A failed job gives up its checkpoint. */
   public void cancel() {
     if (!completion.isTooLateToCancel()) {
-      end(notRunning());
+      end();
+      callers.refuseAll();
       completion.stop(JobState.CANCELLED, Optional.empty());
     }
   }
@@ -599,8 +543,8 @@ public final class JobRun implements Launcher.Listener {
   }
 
   void close() {
-    end(new Reply.NotLeader());
-    checkpoints.replies.giveUp(new Reply.NotLeader());
+    end();
+    callers.sendToNextLeader();
     completion.close();
   }
 

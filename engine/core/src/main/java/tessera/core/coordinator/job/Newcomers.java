@@ -30,7 +30,7 @@ final class Newcomers {
   private static final double INTERRUPTION_TICKS = 0.5 * Ticks.PER_SECOND;
 
   /** Owners give up what they have begun for more than one newcomer to so many members. */
-  private static final int MEMBERS_PER_HELPER = 6;
+  static final int MEMBERS_PER_HELPER = 6;
 
   /** Clients wait while tables are restored, so one move gives each thread only about so much. */
   private static final long RESTORED_BYTES = 64 << 20;

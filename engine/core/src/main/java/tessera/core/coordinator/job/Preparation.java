@@ -126,7 +126,11 @@ final class Preparation {
    * Even a job that otherwise takes no checkpoints lets workers leave. More may follow the first.
    */
   void toLose(String cause, List<Member> leaving, List<Member> chosen, boolean required) {
-    long untilTick = now + ticksToLose(leaving);
+    long untilTick =
+        now
+            + (required || loaded || metadata.inputs.get().isEmpty()
+                ? ticksToLose(leaving)
+                : ticksOfReloading());
     if (plan instanceof ToLose earlier) {
       if (earlier.leaving.containsAll(leaving) && (earlier.required || !required)) {
         return;
@@ -140,6 +144,11 @@ final class Preparation {
     if (hasInputToFetch(metadata) && 2 * staying.size() > chosen.size()) {
       prepare(next.ownersAmong(staying), leaving);
     }
+  }
+
+  /** All wait while a set-up does, so it waits no longer than making the partitions again takes. */
+  private long ticksOfReloading() {
+    return Math.clamp((long) next.experience.reloadTicks(), 2 * Ticks.PER_SECOND, LEAVING_TICKS);
   }
 
   private long ticksToLose(List<Member> leaving) {

@@ -45,9 +45,6 @@ final class Rebalancing {
 
   private static final int SERVING_PATIENCE_TICKS = 3 * Ticks.PER_SECOND;
 
-  /** Reloading one worker's partitions takes about an eighth as long as loading them all. */
-  private static final int RELOADS_PER_LOAD = 8;
-
   /** For so long after another worker has finished a part of the output, it may be borrowing. */
   private static final int BORROWING_TICKS = 5 * Ticks.PER_SECOND;
 
@@ -313,10 +310,10 @@ final class Rebalancing {
    * The open round does not count as unsaved: it may be stuck, and a pass keeps its finished parts.
    */
   private Judge.Costs costs() {
-    double reloadTicks = setUpTicks / (loadsAll && restored ? RELOADS_PER_LOAD : 2);
+    double reloadTicks = setUpTicks / (loadsAll && restored ? Experience.RELOADS_PER_LOAD : 2);
     if (loadsAll && !restored) {
       // A member holds what it has made in earlier epochs too.
-      reloadTicks = Math.max(reloadTicks, next.experience.loadTicks() / RELOADS_PER_LOAD);
+      reloadTicks = Math.max(reloadTicks, next.experience.reloadTicks());
     }
     long unsavedTicks = Math.max(0, roundTick - savedTick);
     return new Judge.Costs(
@@ -381,15 +378,14 @@ final class Rebalancing {
    * store than from a slow disk or link.
    */
   private Optional<PendingMove> leaveOut(List<Member> slow, Action decision, List<Member> chosen) {
-    boolean hasSource =
-        (restored && !metadata.spec().store().isEmpty())
-            || slow.stream()
-                .flatMap(each -> ledger.findingOn(each).stream())
-                .allMatch(finding -> finding.resource() == Resource.PROCESSOR);
-    if (decision != Action.MOVE
-        || !(restored || loadsAll)
-        || !Preparation.hasInputToFetch(metadata)
-        || !hasSource) {
+    boolean ofProcessors =
+        slow.stream()
+            .flatMap(each -> ledger.findingOn(each).stream())
+            .allMatch(finding -> finding.resource() == Resource.PROCESSOR);
+    boolean stored = !metadata.spec().store().isEmpty() && metadata.inputs.get().isPresent();
+    // A set-up does not lay out ahead, and the next can read the store as well as this one.
+    boolean prepares = stored ? restored : ofProcessors;
+    if (decision == Action.ROLL_BACK || !prepares || !Preparation.hasInputToFetch(metadata)) {
       next.leaveSlowOut();
       return atOnce(areSlow(slow), slow);
     }
