@@ -43,6 +43,7 @@ class SharedOutputTest {
   private final List<Machine> writers = new ArrayList<>();
 
   private int rounds = 1;
+  private long partNanos = SECOND;
   private long slowNanos = SECOND;
   private boolean followsEdges;
   private String store = "";
@@ -65,6 +66,16 @@ class SharedOutputTest {
     assertThat(writers).hasSize(PARTS);
     assertThat(values(ending, "fault", "cause")).isEmpty();
     assertThat(values(ending, "pass", "kept_parts")).isEmpty();
+  }
+
+  @Test
+  void starvedWorkerIsNotRolledBackWhileOthersWriteItsParts() {
+    partNanos = 3 * SECOND;
+    slowNanos = partNanos;
+    SingleJobRun.Ending ending = run((_, _) -> slow().setSlowness(10));
+
+    assertThat(values(ending, "slow_machine", "worker")).containsExactly("worker-4");
+    assertThat(values(ending, "fault", "cause")).isEmpty();
   }
 
   @Test
@@ -168,7 +179,7 @@ class SharedOutputTest {
                 if (followsEdges) {
                   own.forEachEdge(own.idAt(0), (_, _) -> {});
                 }
-                world().compute(world().currentMachine().equals(slow()) ? slowNanos : SECOND);
+                world().compute(world().currentMachine().equals(slow()) ? slowNanos : partNanos);
                 own.forEachVertex(
                     page ->
                         own.ids()

@@ -2,6 +2,7 @@ package tessera.core.checkpoint;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,8 +19,8 @@ import tessera.core.table.partition.TablePartition;
 /**
  * The part of a restore that needs no input, beside the load of the lost partitions. One task
  * restores a survivor's dense tables from its own disk, and those then count as kept. Another
- * fetches the segments of adopted partitions. Whatever they have not reached, or have had any
- * trouble with, is left to the {@link RestoreStep}, which alone reports.
+ * fetches other segments, such as those of adopted partitions. Whatever they have not reached, or
+ * have had any trouble with, is left to the {@link RestoreStep}, which alone reports.
  */
 public final class EarlyRestore implements RestoreStep.Target {
   /** Of the room for tables, fetched segments may take this fraction. */
@@ -47,23 +48,21 @@ public final class EarlyRestore implements RestoreStep.Target {
       EpochContext context, WorkerStore store, KeptTables kept, byte[] command, long maxBytes) {
     EarlyRestore early = new EarlyRestore(context, kept);
     RestoreStep reading = new RestoreStep(context, store, early, command);
-    Map<Boolean, List<Manifest.Chain>> byBeingHere =
-        reading.chainsByBeingOn(context.member().name());
-    List<Manifest.Segment> elsewhere =
-        byBeingHere.getOrDefault(false, List.of()).stream()
-            .filter(chain -> !kept.has(chain.table(), chain.partition()))
-            .flatMap(chain -> chain.segments().stream())
-            // A store that fails ends the epoch, and only the step can say why.
-            .filter(segment -> !reading.isShared(segment))
-            .toList();
+    List<Manifest.Chain> own = new ArrayList<>();
+    List<Manifest.Segment> others = new ArrayList<>();
+    for (Manifest.Chain chain : reading.chains()) {
+      if (kept.canRemake(chain.table(), chain.partition())
+          && reading.isOn(context.member().name(), chain)) {
+        own.add(chain);
+      } else {
+        // A store that fails ends the epoch, and only the step can say why.
+        chain.segments().stream().filter(each -> !reading.isShared(each)).forEach(others::add);
+      }
+    }
     context
         .scope()
-        .start("restore", () -> early.fetch(reading, elsewhere, maxBytes / FETCHED_FRACTION));
-    context
-        .scope()
-        .start(
-            "restore",
-            () -> early.restore(reading, byBeingHere.getOrDefault(true, List.of()), maxBytes));
+        .start("restore", () -> early.fetch(reading, others, maxBytes / FETCHED_FRACTION));
+    context.scope().start("restore", () -> early.restore(reading, own, maxBytes));
     return early;
   }
 
@@ -98,17 +97,20 @@ public final class EarlyRestore implements RestoreStep.Target {
       if (stopping || bytes >= maxBytes) {
         break;
       }
-      filling = kept.remake(chain.table(), chain.partition()).orElse(null);
-      if (filling != null) {
-        if (!reading.tryToRestore(chain)) {
-          break;
-        }
-        bytes += filling.bytes();
-        kept.keep(chain.table(), chain.partition(), filling);
+      filling = kept.remake(chain.table(), chain.partition());
+      if (!reading.tryToRestore(chain)) {
+        break;
       }
+      bytes += filling.bytes();
+      kept.keep(chain.table(), chain.partition(), filling);
     }
     filling = null;
     ended.complete(true);
+  }
+
+  @Override
+  public boolean lacks(int table, int partition) {
+    return !kept.has(table, partition);
   }
 
   @Override

@@ -17,7 +17,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.stream.Collectors;
 import tessera.core.checkpoint.RestorePlan.Result;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.step.Step;
@@ -184,13 +183,13 @@ public final class RestoreStep implements Step {
     return this;
   }
 
-  /** The chains, by whether their files are all whole on a worker's own disk. */
-  Map<Boolean, List<Manifest.Chain>> chainsByBeingOn(String worker) {
-    return chains.stream()
-        .collect(
-            Collectors.partitioningBy(
-                chain ->
-                    chain.segments().stream().allMatch(each -> isWholeOn(worker, fileOf(each)))));
+  List<Manifest.Chain> chains() {
+    return chains;
+  }
+
+  /** Whether a chain's files are all whole on a worker's own disk. */
+  boolean isOn(String worker, Manifest.Chain chain) {
+    return chain.segments().stream().allMatch(each -> isWholeOn(worker, fileOf(each)));
   }
 
   private static boolean isWholeOn(String worker, Manifest.SavedFile file) {

@@ -107,11 +107,13 @@ public final class KeptTables {
     return partitions.containsKey(new Key(table, partition));
   }
 
+  public boolean canRemake(int table, int partition) {
+    return makers.containsKey(new Key(table, partition));
+  }
+
   /** An empty partition in place of one that is still owned, and was not kept. */
-  public Optional<TablePartition> remake(int table, int partition) {
-    Key key = new Key(table, partition);
-    return Optional.ofNullable(partitions.containsKey(key) ? null : makers.get(key))
-        .map(Supplier::get);
+  public TablePartition remake(int table, int partition) {
+    return Objects.requireNonNull(makers.get(new Key(table, partition))).get();
   }
 
   /** Keeps such a partition, which now equals the checkpoint that the epoch starts from. */

@@ -45,9 +45,6 @@ final class Rebalancing {
 
   private static final int SERVING_PATIENCE_TICKS = 3 * Ticks.PER_SECOND;
 
-  /** For so long after another worker has finished a part of the output, it may be borrowing. */
-  private static final int BORROWING_TICKS = 5 * Ticks.PER_SECOND;
-
   private static final String UNEVEN = "its workers were unevenly loaded";
 
   private record PendingMove(String cause, long sinceTick, List<Member> slow) {}
@@ -91,7 +88,7 @@ final class Rebalancing {
   /** How many parts of the output the members that are not slow have finished, and since when. */
   private long partsOfOthers;
 
-  private long partTick = -BORROWING_TICKS;
+  private long partTick;
 
   private @Nullable PendingMove move;
   private long noMoveBeforeTick;
@@ -233,7 +230,8 @@ final class Rebalancing {
 
   /**
    * In an output, ending the epoch would cost every worker the parts that it is at. So slow members
-   * stay for as long as others finish parts, which may be theirs.
+   * stay while others may be writing their parts. A thread has at least two, so a borrowed one
+   * takes at most half as long as the others have taken so far.
    */
   private Action decide(List<Member> available) {
     Action decision = health.decide(available, costs());
@@ -244,7 +242,7 @@ final class Rebalancing {
     long parts = barrier.finishedParts(Predicate.not(slow::contains));
     partTick = parts > partsOfOthers ? now : partTick;
     partsOfOthers = parts;
-    boolean waits = now - partTick < BORROWING_TICKS;
+    boolean waits = 2 * (now - partTick) < partTick - roundTick;
     return decision == Action.ROLL_BACK && waits ? Action.MOVE : decision;
   }
 
