@@ -70,12 +70,13 @@ class SharedOutputTest {
 
   @Test
   void starvedWorkerIsNotRolledBackWhileOthersWriteItsParts() {
-    partNanos = 3 * SECOND;
+    partNanos = 12 * SECOND;
     slowNanos = partNanos;
     SingleJobRun.Ending ending = run((_, _) -> slow().setSlowness(10));
 
     assertThat(values(ending, "slow_machine", "worker")).containsExactly("worker-4");
-    assertThat(values(ending, "fault", "cause")).isEmpty();
+    // Its own run of the last part cannot be stopped, so the epoch ends once all are written.
+    assertThat(values(ending, "pass", "kept_parts")).containsExactly(String.valueOf(PARTS));
   }
 
   @Test

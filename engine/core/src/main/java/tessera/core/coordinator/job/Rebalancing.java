@@ -18,6 +18,7 @@ import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.core.store.Manifest;
 import tessera.core.task.Ticks;
+import tessera.protocol.Activity;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -230,8 +231,9 @@ final class Rebalancing {
 
   /**
    * In an output, ending the epoch would cost every worker the parts that it is at. So slow members
-   * stay while others may be writing their parts. A thread has at least two, so a borrowed one
-   * takes at most half as long as the others have taken so far.
+   * stay while others are still writing parts, which may be theirs. But those may in turn be
+   * waiting for a slow member. A thread has at least two parts, so one should take at most half of
+   * the time so far.
    */
   private Action decide(List<Member> available) {
     Action decision = health.decide(available, costs());
@@ -242,8 +244,15 @@ final class Rebalancing {
     long parts = barrier.finishedParts(Predicate.not(slow::contains));
     partTick = parts > partsOfOthers ? now : partTick;
     partsOfOthers = parts;
-    boolean waits = 2 * (now - partTick) < partTick - roundTick;
-    return decision == Action.ROLL_BACK && waits ? Action.MOVE : decision;
+    boolean timely = 2 * (now - partTick) < partTick - roundTick;
+    return decision == Action.ROLL_BACK && timely && isAnyAtWorkBut(slow) ? Action.MOVE : decision;
+  }
+
+  private boolean isAnyAtWorkBut(List<Member> some) {
+    List<String> names = some.stream().map(Member::name).toList();
+    return barrier.waitingFor().stream()
+        .anyMatch(
+            each -> !names.contains(each.worker()) && !each.activity().equals(Activity.EXCHANGING));
   }
 
   /**
