@@ -134,7 +134,7 @@ This page is written by journal/make-index.
 - [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
 - [One load: sorted rows in local files](decisions/sorted-rows.md)
 - [Hashed tables spill to sorted runs](decisions/sorted-runs.md)
-- [Spare results for a load that keeps losing workers](decisions/spare-results.md)
+- [Spare results for a load that keeps losing workers](replaced/spare-results.md)
 - [The speed of URLs, from compressed bytes to Parquet](decisions/speed-of-urls.md)
 - [Why a split that is read where it lies still opened new paths](decisions/split-boundaries.md)
 - [Starting and stopping a local cluster](decisions/start-up.md)

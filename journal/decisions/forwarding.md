@@ -78,5 +78,5 @@ Machines of four cores had not been tried when this was written.
 ## What stands in the way
 
 - **Processor time.** The profile is flat but for zstd, which takes about 160 ns a link for the input, the runs and the dictionary. No Java method takes over 9. Runs are still compressed once and decompressed once, and the dictionary is compressed once. Nothing here makes one machine quicker.
-- A merge reads its cell from the disk, and fetches the last few percent, before it computes. Another thread could do both for the next cell.
+- A merge reads its cell from the disk before it computes. Another thread could do that for the next cell. The last few percent are [now fetched first](repairs-in-a-load.md).
 - A dead worker's cells are collected by nobody unless a newcomer arrives.

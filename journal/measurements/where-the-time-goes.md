@@ -110,4 +110,4 @@ Overlapping the network with the computing then has nothing to hide, and the new
 | The same, `starved` | 28.2, 29.7, 26.2 | 27.7, 29.3, 25.5 |
 | The same, `kill-T/4`, which is a kill every 5 to 7 s | 33.2, 32.0, 30.0 | **44.8, 38.6, 35.9** |
 
-Only the output is faster there. **Under frequent kills the new build is a fifth slower.** The cause was not traced; [spare results](../decisions/spare-results.md) and the warming of replacements on their one core are the suspects.
+Only the output is faster there. **Under frequent kills the new build is a fifth slower.** The cause was not traced; [spare results](../replaced/spare-results.md) and the warming of replacements on their one core are the suspects.

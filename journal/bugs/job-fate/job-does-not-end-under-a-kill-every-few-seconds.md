@@ -36,7 +36,7 @@ With the fix, the eight workers ended with bit-identical output under a kill eve
 | In a load, only the maker of a bucket of names gave a spare of it | After the maker's death the copy stayed single, and its loss had input read again | A worker that has outlived its source gives one too |
 | A batch job's recovery waited up to 15 s for a replacement's executor | Some executor is always starting | Under frequent losses it does not wait |
 
-Rows that were read but not yet built into partitions had no spare, until [they got one](../../decisions/spare-results.md). Before that, in `LoadFaultsTest.fourthDeathBeforePartitionsAreBuiltFindsCopies`, four deaths had 880, 920, 1,200 and 1,560 of 4,800 lines read again.
+Rows that were read but not yet built into partitions had no spare, until [they got one](../../replaced/spare-results.md). Before that, in `LoadFaultsTest.fourthDeathBeforePartitionsAreBuiltFindsCopies`, four deaths had 880, 920, 1,200 and 1,560 of 4,800 lines read again.
 `NumberingTest.thirdDeathInALoadFindsCopies` could show no fix, since it has no leader to order spares. The test that replaces it allows no reading from the third to the twelfth death, for numbers and for text.
 
 **They did not make the job end sooner, and on saturated cores may make it slower,** since copying takes processor time too. These are single runs on eight workers and five cores, with 480M links and T = 58 s. The host's load varied between 30 and 150.

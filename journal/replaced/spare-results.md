@@ -1,18 +1,19 @@
 # Spare results for a load that keeps losing workers
 
-Date: 2027-01-10. Status: standing.
+Date: 2027-01-10. Status: replaced by [repairs-in-a-load](../decisions/repairs-in-a-load.md).
+`Spares` (e0768e553 removed it) is no longer in the code.
 
 ## The problem
 
 With one of 16 workers killed every tenth of the job's time, a load of URLs had not ended after three times that time. It scanned nearly everything, and then circled. The merge needs every run at once. A lost run took 9 s to make again, since a zstd file cannot be split, and the next death came first.
-Building partitions needs every row at once, and would have circled too. Only built partitions had [spare copies](cost-of-a-loss.md).
+Building partitions needs every row at once, and would have circled too. Only built partitions had [spare copies](../decisions/cost-of-a-loss.md).
 
 ## Options
 
 | Option | |
 |---|---|
 | Smaller tasks | A task is one file already |
-| Let the merge use [forwarded](forwarding.md) pieces of lost runs | It helps only the merge, and not the dead worker's own cells. The rows are lost all the same |
+| Let the merge use [forwarded](../decisions/forwarding.md) pieces of lost runs | It helps only the merge, and not the dead worker's own cells. The rows are lost all the same |
 | Always keep two copies | 7.5 more bytes a link on the network and the disk, or 80 s of a link at the target, for jobs that mostly meet no death |
 | Copy when deaths come sooner than a repair takes | Machines that die together are noticed in several epochs, a second apart. One such event would have set off the whole copy. Not built |
 | **Copy as eagerly as the losses so far justify** | Chosen. It needs no clock, and no guess at the rate |
