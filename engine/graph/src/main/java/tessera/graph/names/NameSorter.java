@@ -38,10 +38,11 @@ final class NameSorter {
   /** By a site's number: how many names it has, and later where the next of them goes. */
   private int[] places = {};
 
-  // The sites that a batch must look up. The first is that of the streak which it continues.
+  // The sites that a batch must look up. One may be that of the streak which it continues.
   private final int[] siteStarts = new int[BATCH + 1];
   private final int[] siteEnds = new int[BATCH + 1];
   private final int[] siteNumbers = new int[BATCH + 1];
+  private int listed;
 
   /** The site of the streak, and that of the last name outside it. */
   private Head streak = new Head();
@@ -69,13 +70,15 @@ final class NameSorter {
       }
     }
 
-    /** It then matches the names that have this site and a slash. */
-    void found(int start, int siteStart, int siteEnd, boolean hasPath) {
-      int bytes = siteEnd - start;
+    /**
+     * Takes the name's site, as its key has it. It then matches the names with that and a slash.
+     */
+    void found(int start, int end, int siteStart, int siteBytes) {
+      int bytes = siteStart + siteBytes - start;
       keyStart = siteStart;
-      keyBytes = siteEnd - siteStart;
+      keyBytes = siteBytes;
       nameBytes = Integer.MAX_VALUE;
-      if (hasPath && keyBytes > SortKeys.MAX_GROWTH && bytes < Long.BYTES * STREAK_WORDS) {
+      if (start + bytes < end && bytes < Long.BYTES * STREAK_WORDS) {
         nameBytes = bytes;
         System.arraycopy(MASKS, STREAK_WORDS * (bytes + 1), words, STREAK_WORDS, STREAK_WORDS);
       }
@@ -155,30 +158,27 @@ final class NameSorter {
 
   /** For the names from one number to another. Returns where the next starts. */
   private int makeKeys(byte[] text, int firstStart, int from, int to) {
-    boolean continued = streak.nameBytes < Integer.MAX_VALUE;
-    streak.index = 0;
-    siteStarts[0] = streak.keyStart;
-    siteEnds[0] = streak.keyStart + streak.keyBytes;
+    listed = 0;
+    if (streak.nameBytes < Integer.MAX_VALUE) {
+      streak.index = list(streak.keyStart, streak.keyBytes);
+    }
     other.nameBytes = Integer.MAX_VALUE;
-    int listed = continued ? 1 : 0;
+    int noSite = -1;
     int start = firstStart;
     for (int name = from; name < to; name++) {
       int end = start + NameTable.lengthAt(text, start);
-      Head head = streak;
       int keyStart;
-      if (head.matches(text, start, end)) {
-        keyStart = head.toKey(text, start);
-      } else if (other.matches(text, start, end)) {
-        head = other;
-        other = streak;
-        streak = head;
-        keyStart = head.toKey(text, start);
+      if (streak.matches(text, start, end)) {
+        keyStart = streak.toKey(text, start);
+        siteOfName[name] = streak.index;
+      } else if (SortKeys.isUrl(text, start, end)) {
+        keyStart = toKeyOutsideStreak(text, start, end, name);
       } else {
-        head = other;
-        keyStart = listSite(text, start, end, listed++);
+        keyStart = SortKeys.toKeyOfOther(text, start);
+        noSite = noSite < 0 ? list(keyStart, SortKeys.MAX_GROWTH) : noSite;
+        siteOfName[name] = noSite;
       }
       keys[name] = KeySorter.keyOf(keyStart, end);
-      siteOfName[name] = head.index;
       start = NameTable.nextStart(end);
     }
     sites.addAll(text, siteStarts, siteEnds, listed, siteNumbers);
@@ -188,16 +188,28 @@ final class NameSorter {
     return start;
   }
 
-  /** Makes the key of a name outside the streak, and returns where that starts. */
-  private int listSite(byte[] text, int start, int end, int index) {
-    other.remember(text, start);
+  /** Two such URLs of one site in a row begin a streak. */
+  private int toKeyOutsideStreak(byte[] text, int start, int end, int name) {
+    Head head = other;
+    if (head.matches(text, start, end)) {
+      other = streak;
+      streak = head;
+      siteOfName[name] = head.index;
+      return head.toKey(text, start);
+    }
+    head.remember(text, start);
     int keyStart = sortKeys.toKeyInPlace(text, start, end);
-    int siteEnd = keyStart + sortKeys.siteBytesInPlace();
-    other.found(start, keyStart, siteEnd, siteEnd < end);
-    other.index = index;
-    siteStarts[index] = keyStart;
-    siteEnds[index] = siteEnd;
+    head.found(start, end, keyStart, sortKeys.siteBytesInPlace());
+    head.index = list(keyStart, head.keyBytes);
+    siteOfName[name] = head.index;
     return keyStart;
+  }
+
+  /** Adds a site to the batch, and returns its place there. */
+  private int list(int start, int length) {
+    siteStarts[listed] = start;
+    siteEnds[listed] = start + length;
+    return listed++;
   }
 
   private void countNames(int count) {

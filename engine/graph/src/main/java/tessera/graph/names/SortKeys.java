@@ -66,6 +66,17 @@ final class SortKeys {
     return keyStart;
   }
 
+  /** Whether a padded name has a scheme, and so a host. */
+  static boolean isUrl(byte[] name, int start, int end) {
+    return schemeOf(name, start, end) != 0;
+  }
+
+  /** As {@link #toKeyInPlace}, for a name that is no URL. */
+  static int toKeyOfOther(byte[] text, int start) {
+    Bytes.putChar(text, start - MAX_GROWTH, END_OF_HOST);
+    return start - MAX_GROWTH;
+  }
+
   /** After {@link #toKeyInPlace}: how much of that key stands for the scheme and the host. */
   int siteBytesInPlace() {
     return result.length();

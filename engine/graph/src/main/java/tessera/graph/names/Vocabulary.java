@@ -10,8 +10,8 @@ import tessera.protocol.encoding.Bytes;
  * it compresses (Skibinski, Grabowski and Deorowicz, 2005). See
  * journal/decisions/coding-of-runs.md.
  *
- * <p>A <em>word</em> is what {@link WordCoder} cuts, if that has 4 to 15 bytes. Code 0 is the empty
- * word. Safe for any thread.
+ * <p>A <em>word</em> is what {@link WordCoder} cuts, if that has 4 to 15 bytes. Code 0 stands for
+ * none. Safe for any thread.
  */
 final class Vocabulary {
   static final int MIN_WORD_BYTES = 4;

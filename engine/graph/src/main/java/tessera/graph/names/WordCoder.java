@@ -14,7 +14,7 @@ import tessera.protocol.encoding.Bytes;
  *
  * <pre>
  * codes      two bytes for each word: its code, and in the lowest bit whether a gap precedes it
- * gaps       a byte for each of those: its length. A longer one is cut by empty words
+ * gaps       a byte for each of those: its length, or LONG_GAP and then four bytes
  * literals   the bytes of the gaps, and what follows the last word
  * </pre>
  *
@@ -22,7 +22,7 @@ import tessera.protocol.encoding.Bytes;
  */
 final class WordCoder {
   private static final int STRIDE = ByteMasks.STRIDE;
-  private static final int MAX_GAP = 255;
+  private static final int LONG_GAP = 255;
 
   /** A gap of up to so many bytes is copied without a branch. */
   private static final int SHORT_GAP = 2 * Long.BYTES;
@@ -107,7 +107,15 @@ final class WordCoder {
       int code = Bytes.getChar(coded, next);
       int gap = rest[nextGap] & 0xff & -(code & 1);
       nextGap += code & 1;
-      copyGap(rest, literal, text, at, gap);
+      Bytes.putLong(text, at, Bytes.getLong(rest, literal));
+      Bytes.putLong(text, at + Long.BYTES, Bytes.getLong(rest, literal + Long.BYTES));
+      if (gap > SHORT_GAP) {
+        if (gap == LONG_GAP) {
+          gap = Bytes.getInt(rest, nextGap);
+          nextGap += Integer.BYTES;
+        }
+        ShortStrings.copy(rest, literal, text, at, gap);
+      }
       literal += gap;
       at = vocabulary.spell(code >>> 1, text, at + gap);
     }
@@ -150,7 +158,7 @@ final class WordCoder {
    * word. Everything is written for each piece, and kept where it counts.
    */
   private int writeCodes(int pieces) {
-    codes.reserve(Character.BYTES * (bounds[pieces] / MAX_GAP + pieces + 1));
+    codes.reserve(Character.BYTES * (pieces + 1));
     byte[] into = codes.array();
     int at = 0;
     int count = 0;
@@ -158,11 +166,6 @@ final class WordCoder {
     for (int piece = 0; piece < pieces; piece++) {
       int start = bounds[piece];
       int isWord = -found[piece] >> 31;
-      for (; ((start - coded) & isWord) > MAX_GAP; coded += MAX_GAP, at += Character.BYTES) {
-        Bytes.putChar(into, at, 1);
-        gapStarts[count] = coded;
-        gapEnds[count++] = coded + MAX_GAP;
-      }
       int hasGap = (coded - start) >>> 31;
       Bytes.putChar(into, at, found[piece] << 1 | hasGap);
       gapStarts[count] = coded;
@@ -177,25 +180,18 @@ final class WordCoder {
   }
 
   private void writeGaps(byte[] text, int count) {
-    gaps.reserve(count);
     literals.reserve(gapStarts[count] + ShortStrings.PADDING);
-    byte[] lengths = gaps.array();
     byte[] into = literals.array();
     int at = 0;
     for (int gap = 0; gap < count; gap++) {
       int length = gapEnds[gap] - gapStarts[gap];
-      lengths[gap] = (byte) length;
+      gaps.write(Math.min(length, LONG_GAP));
+      if (length >= LONG_GAP) {
+        gaps.writeInt(Integer.reverseBytes(length));
+      }
       ShortStrings.copy(text, gapStarts[gap], into, at, length);
       at += length;
     }
     literals.truncate(at);
-  }
-
-  private static void copyGap(byte[] from, int start, byte[] to, int at, int length) {
-    Bytes.putLong(to, at, Bytes.getLong(from, start));
-    Bytes.putLong(to, at + Long.BYTES, Bytes.getLong(from, start + Long.BYTES));
-    if (length > SHORT_GAP) {
-      ShortStrings.copy(from, start, to, at, length);
-    }
   }
 }
