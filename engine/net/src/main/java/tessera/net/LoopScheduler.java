@@ -154,8 +154,8 @@ public final class LoopScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
-  public void releaseMemory() {
-    start("release", () -> SpareHeap.release(false));
+  public void releaseMemory(long soonNeededBytes) {
+    start("release", () -> SpareHeap.release(false, soonNeededBytes));
   }
 
   @Override

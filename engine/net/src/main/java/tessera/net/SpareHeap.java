@@ -33,8 +33,9 @@ final class SpareHeap {
    *
    * @param needed whether other processes need the memory. What counts then is the heap's size,
    *     since one that garbage has swollen is nearly empty after each collection
+   * @param keptBytes about so much more stays, since a page's first use can cost 2 s a GB
    */
-  static synchronized void release(boolean needed) {
+  static synchronized void release(boolean needed, long keptBytes) {
     boolean collect =
         usedBytes() >= WORTH_RELEASING_BYTES
             || (needed && Runtime.getRuntime().totalMemory() > shrunkBytes + WORTH_SHRINKING_BYTES);
@@ -50,7 +51,8 @@ final class SpareHeap {
       String mostFree = flags.getVMOption(MOST_FREE).getValue();
       // Only for this collection: tables that grow would otherwise be squeezed again and again.
       flags.setVMOption(LEAST_FREE, "0");
-      flags.setVMOption(MOST_FREE, "15");
+      flags.setVMOption(
+          MOST_FREE, String.valueOf(15 + 85 * keptBytes / (usedBytes() + keptBytes + 1)));
       System.gc();
       flags.setVMOption(MOST_FREE, mostFree);
       shrunkBytes = Runtime.getRuntime().totalMemory();
@@ -64,7 +66,7 @@ final class SpareHeap {
   /** Releases what others need. {@code onBegin} runs once any earlier release has ended. */
   static synchronized void shrink(Runnable onBegin) {
     onBegin.run();
-    release(true);
+    release(true, 0);
   }
 
   private static long usedBytes() {

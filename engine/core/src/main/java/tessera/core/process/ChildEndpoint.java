@@ -90,7 +90,7 @@ public final class ChildEndpoint {
     boolean clean = !leaks && (!reset.checkThreads() || !parent.hasForeignThreads());
     send(new PipeMessage.ResetDone(reset.serial(), clean));
     if (clean && hadJob) {
-      scheduler.releaseMemory();
+      scheduler.releaseMemory(0);
     }
   }
 }

@@ -2,12 +2,14 @@ package tessera.graph.exchange;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import tessera.core.step.TaskThreads;
 import tessera.graph.Graph;
 import tessera.graph.exchange.RoundMemory.KeptValues;
 import tessera.graph.layout.EdgePartition;
@@ -117,6 +119,14 @@ public final class Changes {
       }
       return sources;
     };
+  }
+
+  /**
+   * Called in every round, once this worker's own work is done. The first of a series has no
+   * changes.
+   */
+  public void prepareNextRound(TaskThreads threads) throws IOException {
+    inbound.histories.allocate(threads);
   }
 
   /** Called in every round, once this worker's kernels have returned. */

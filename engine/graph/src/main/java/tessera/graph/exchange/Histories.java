@@ -1,12 +1,18 @@
 package tessera.graph.exchange;
 
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import tessera.api.Violation;
+import tessera.core.step.TaskThreads;
 import tessera.graph.exchange.Predictor.History;
+import tessera.graph.layout.KeyBlock;
 import tessera.graph.layout.Route;
 
 /**
@@ -27,15 +33,36 @@ final class Histories {
 
   private final Set<Integer> willing = ConcurrentHashMap.newKeySet();
   private final Map<Key, History> byRoute = new HashMap<>();
-  private float[][] arrays = new float[3][0];
+
+  /** Sets of three arrays. Routes are put in the first, one after another. */
+  private final Deque<float[][]> unfilled = new ArrayDeque<>();
+
   private int used;
-  private long reservedValues;
+  private long unallocatedValues;
   private volatile boolean reserved;
 
   /** This worker has room for so many values. */
   synchronized void reserve(long values) {
-    reservedValues = values;
+    unallocatedValues = values;
     reserved = true;
+  }
+
+  /**
+   * Takes what was reserved, on all threads, since fresh pages are slow. Routes would take turns.
+   */
+  void allocate(TaskThreads threads) throws IOException {
+    int sets = (int) Math.ceilDiv(unallocatedValues, ARRAY_VALUES - KeyBlock.MAX_KEYS);
+    float[][][] made = new float[sets][3][];
+    threads.forEach(
+        3 * sets,
+        (_, item) -> {
+          long left = unallocatedValues - (long) (item / 3) * (ARRAY_VALUES - KeyBlock.MAX_KEYS);
+          made[item / 3][item % 3] = new float[(int) Math.min(left, ARRAY_VALUES)];
+        });
+    synchronized (this) {
+      unfilled.addAll(List.of(made));
+      unallocatedValues = 0;
+    }
   }
 
   boolean isReserved() {
@@ -67,16 +94,19 @@ final class Histories {
   }
 
   private synchronized History of(int partition, long route, int values) {
-    return byRoute.computeIfAbsent(new Key(partition, route), _ -> allocate(values));
+    return byRoute.computeIfAbsent(new Key(partition, route), _ -> place(values));
   }
 
-  private History allocate(int values) {
-    if (used + values > arrays[0].length) {
-      arrays = new float[3][Math.max(values, Math.clamp(reservedValues, 0, ARRAY_VALUES))];
+  private History place(int values) {
+    if (!unfilled.isEmpty() && used + values > unfilled.getFirst()[0].length) {
+      unfilled.removeFirst();
       used = 0;
     }
-    reservedValues -= values;
+    if (unfilled.isEmpty()) {
+      // Another worker is a round ahead in its series, for which this round will fail.
+      return new History(new float[3][values], 0, values);
+    }
     used += values;
-    return new History(arrays, used - values, values);
+    return new History(unfilled.getFirst(), used - values, values);
   }
 }

@@ -193,6 +193,9 @@ public final class GraphViews implements KernelInput.Views, PreparedExchange {
       scatter.mergeInternal(threads, costs);
     }
     local.deleteRoundFiles();
+    for (Changes each : changes.values()) {
+      each.prepareNextRound(threads);
+    }
   }
 
   @Override

@@ -39,8 +39,11 @@ public interface Scheduler {
   /** Renames the calling task. If its process ends, the name says where it was. */
   default void renameTask(String name) {}
 
-  /** Says that much memory has just become garbage. Returns at once. */
-  default void releaseMemory() {}
+  /**
+   * Says that much memory has just become garbage, and how much will soon be needed again. Returns
+   * at once.
+   */
+  default void releaseMemory(long soonNeededBytes) {}
 
   /** Says that other processes need whatever memory this one can give back. Returns at once. */
   default void shrinkHeap() {}

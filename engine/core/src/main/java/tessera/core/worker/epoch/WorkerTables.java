@@ -294,12 +294,12 @@ final class WorkerTables {
   private RoundRunner newRunner() {
     loading = null;
     CachedInputs held = Objects.requireNonNull(cached);
+    long tableBytes = requireMemory(held);
     if (!held.inputs().isEmpty() && !inputsWereKept) {
       // Loading is over. A survivor has loaded little, and would only have to take the memory
       // again.
-      environment.scheduler().releaseMemory();
+      environment.scheduler().releaseMemory(tableBytes);
     }
-    requireMemory(held);
     Declarations job = held.job();
     published = job.published().map(_ -> new RowCollector(context, environment.disk()));
     var parts =
@@ -312,24 +312,28 @@ final class WorkerTables {
 
   private Step attach(int input, boolean fresh) throws IOException {
     loading = null;
-    requireMemory(Objects.requireNonNull(cached));
+    var _ = requireMemory(Objects.requireNonNull(cached));
     runner = runner().attach(input, fresh);
     return Step.reporting(Boolean.class, true, Boolean::logicalAnd);
   }
 
-  private void requireMemory(CachedInputs held) {
-    long bytes = 0;
+  /** Returns what the tables on the inputs' keys will take. */
+  private long requireMemory(CachedInputs held) {
+    long tableBytes = 0;
+    long inputBytes = 0;
     long undividedBytes = 0;
     for (Input<?> input : held.job().allInputs()) {
       long bytesPerKey = held.job().denseBytesPerKey(input);
       for (KeyRanges keys : held.inputs().get(input.index()).keys().stream().toList()) {
         for (int partition : placement.partitionsOf(context.self())) {
-          bytes += bytesPerKey * keys.keysOf(partition).count() + keys.requiredBytes(partition);
+          tableBytes += bytesPerKey * keys.keysOf(partition).count();
+          inputBytes += keys.requiredBytes(partition);
           undividedBytes = Math.max(undividedBytes, keys.undividedBytes(partition));
         }
       }
     }
-    MemoryCheck.requireWithHub(placement, context.self(), bytes, undividedBytes);
+    MemoryCheck.requireWithHub(placement, context.self(), tableBytes + inputBytes, undividedBytes);
+    return tableBytes;
   }
 
   Optional<CachedInputs> cached() {
