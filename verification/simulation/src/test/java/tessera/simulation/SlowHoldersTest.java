@@ -53,6 +53,7 @@ class SlowHoldersTest {
               .files());
 
   private Runnable compute = () -> {};
+  private Runnable write = () -> {};
   private String store = "";
   private final Set<Long> copied = new HashSet<>();
   private final List<Manifest> recorded = new ArrayList<>();
@@ -84,6 +85,17 @@ class SlowHoldersTest {
 
     assertThat(recorded).hasSizeGreaterThanOrEqualTo(12);
     assertThat(copied).hasSizeBetween(2, recorded.size() / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {25, 90})
+  void storeGetsTheLastCheckpointOnlyBesideALongOutput(int outputSeconds) {
+    store = World.SHARED + "/store";
+    long nanos = outputSeconds * EventQueue.SECOND * 6 / PARTITIONS / USUAL_SLOWNESS;
+    run(6, 0, 1, cluster -> write = () -> cluster.world().compute(nanos));
+
+    assertThat(recorded.getLast().round()).isEqualTo(14);
+    assertThat(copied.contains(14L)).isEqualTo(outputSeconds > 30);
   }
 
   static IntStream seeds() {
@@ -168,14 +180,17 @@ class SlowHoldersTest {
         new PageRank(),
         (method, arguments) -> {
           if (method.equals("kernel")) {
-            arguments[2] = takingTime((Kernel.Body<?>) arguments[2]);
+            arguments[2] = takingTime((Kernel.Body<?>) arguments[2], arguments[0].equals("write"));
           }
         });
   }
 
-  private <A> Kernel.Body<A> takingTime(Kernel.Body<A> body) {
+  private <A> Kernel.Body<A> takingTime(Kernel.Body<A> body, boolean writes) {
     return (partition, argument) -> {
       compute.run();
+      if (writes) {
+        write.run();
+      }
       body.run(partition, argument);
     };
   }

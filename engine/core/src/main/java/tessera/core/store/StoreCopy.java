@@ -500,10 +500,18 @@ public final class StoreCopy {
   }
 
   private void restAfter(Pass ended) {
-    long bytesEach = ended.transfer.totalBytes() / dataset.writers().map(List::size).orElse(1);
     long ticks = Math.min(REST_FACTOR * (store.clock.now() - ended.begunTick), MOST_REST_TICKS);
-    boolean isLarge = bytesEach >= store.scheduler.partBytes / LARGE_PASS_FRACTION;
-    restsUntilTick = isLarge ? store.clock.now() + ticks : 0;
+    restsUntilTick = isLarge(ended.transfer.totalBytes()) ? store.clock.now() + ticks : 0;
+  }
+
+  /** Rests if a manifest is large, since the job is writing its output and will soon have ended. */
+  public void yieldToOutput(Manifest next) {
+    restsUntilTick = isLarge(next.bytes()) ? store.clock.now() + MOST_REST_TICKS : restsUntilTick;
+  }
+
+  private boolean isLarge(long bytes) {
+    long bytesEach = bytes / dataset.writers().map(List::size).orElse(1);
+    return bytesEach >= store.scheduler.partBytes / LARGE_PASS_FRACTION;
   }
 
   /** Whether another fork may delete the file, or it could not be read. */

@@ -90,6 +90,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** Present while the output waits for the present barrier's checkpoint to begin: until when. */
   private OptionalLong outputWaitsUntil = OptionalLong.empty();
 
+  /** The round whose checkpoint will be recorded beside the output, or -1. */
+  private long roundBeforeOutput = -1;
+
   /** Whether this epoch takes no more checkpoints. */
   private boolean suspended;
 
@@ -240,6 +243,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
    * and no part that is done.
    */
   void saveBeforeOutput() {
+    roundBeforeOutput = currentCut == null ? -1 : currentCut.round();
     if (state.savesLastRound()) {
       outputWaitsUntil = OptionalLong.of(now() + OUTPUT_PATIENCE_NANOS);
       maybeBegin(false);
@@ -422,6 +426,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
     Runnable answerClients = replies.recording(manifest, calls, changes);
     if (savesInput) {
       metadata.listing.strip(changes);
+    }
+    if (manifest.round() == roundBeforeOutput) {
+      roundBeforeOutput = -1;
+      dataset.storeCopy().ifPresent(copy -> copy.yieldToOutput(manifest));
     }
     history.deleteUnusedPages(changes);
     metadata.term.write(
