@@ -50,3 +50,4 @@ Most were found by `LostClusterRun`.
 - **That a cluster's own workers still have the checkpoint which the store's records name.** They may have deleted it for a later one. A job with no copy in the store had confirmed nothing, and begins again.
 - **That a store which is on another file system than before is missing.** It may have been mounted at last (`upgrade-binds-the-store-to-a-bare-mount-point`).
 - By argument, before it was built: that a worker which has seen a later record is reason enough to take the store's. The store's may have been written from an old backup. Only lost disks, or later records in the store, are.
+- **That an application which YARN reports as ended has no containers.** In one run of `YarnIT` on a busy machine, its directory was there again after `yarn down`. By reading, the leader's next record had made it. The master now stops the controllers before it ends.

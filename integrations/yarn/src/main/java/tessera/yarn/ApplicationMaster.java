@@ -55,6 +55,7 @@ public final class ApplicationMaster {
   private static final Duration BUSY_HEARTBEAT = Duration.ofMillis(200);
   private static final Duration IDLE_HEARTBEAT = Duration.ofSeconds(1);
   private static final Duration SAVE_WAIT = Duration.ofSeconds(2);
+  private static final Duration STOP_WAIT = Duration.ofSeconds(10);
 
   /** Short, so that a notice ends with its container: a successor may get the same name. */
   private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(3);
@@ -85,6 +86,7 @@ public final class ApplicationMaster {
 
   private MasterState state;
   private final Map<Request, ContainerRequest> outstanding = new HashMap<>();
+  private final Map<String, Container> containers = new HashMap<>();
   private Set<String> blacklist = Set.of();
   private final Warnings warnings;
   private long lastRequestId;
@@ -139,8 +141,35 @@ public final class ApplicationMaster {
       heartbeat();
       LockSupport.parkNanos((outstanding.isEmpty() ? IDLE_HEARTBEAT : BUSY_HEARTBEAT).toNanos());
     }
+    stopControllers();
     resourceManager.unregisterApplicationMaster(
         FinalApplicationStatus.SUCCEEDED, "Stopped by tessera yarn down", "");
+  }
+
+  /**
+   * YARN reports the application's end before its containers have ended. {@code yarn down} then
+   * deletes the store, and a leader that still ran could make it again for its records.
+   */
+  private void stopControllers() {
+    Duration deadline = Duration.ofMillis(now()).plus(STOP_WAIT);
+    for (NodeContainer node : placement.assignments()) {
+      Container container = containers.get(node.container());
+      if (container != null && placement.isController(node.slot())) {
+        try {
+          nodeManagers.stopContainer(container.getId(), container.getNodeId());
+          while (now() < deadline.toMillis() && !hasEnded(container)) {
+            LockSupport.parkNanos(BUSY_HEARTBEAT.toNanos());
+          }
+        } catch (IOException | YarnException e) {
+          LOG.warn("cannot stop {}: {}", node.name(), e.toString());
+        }
+      }
+    }
+  }
+
+  private boolean hasEnded(Container container) throws IOException, YarnException {
+    return nodeManagers.getContainerStatus(container.getId(), container.getNodeId()).getState()
+        == ContainerState.COMPLETE;
   }
 
   private void adopt(List<Container> survivors) {
@@ -154,6 +183,7 @@ public final class ApplicationMaster {
     for (Container container : survivors) {
       if (known.contains(container.getId().toString())) {
         LOG.info("adopted {}", container.getId());
+        containers.put(container.getId().toString(), container);
       } else {
         resourceManager.releaseAssignedContainer(container.getId());
       }
@@ -209,6 +239,7 @@ public final class ApplicationMaster {
             .map(Map.Entry::getKey)
             .findAny();
     request.ifPresent(this::withdraw);
+    containers.put(container.getId().toString(), container);
     String host = container.getNodeId().getHost();
     request
         .flatMap(each -> placement.granted(each.slot(), host, container.getId().toString(), now()))
@@ -222,6 +253,7 @@ public final class ApplicationMaster {
     boolean machineLost =
         exit == ContainerExitStatus.ABORTED || exit == ContainerExitStatus.DISKS_FAILED;
     String container = status.getContainerId().toString();
+    containers.remove(container);
     for (NodeContainer node : placement.ended(container, machineLost, now()).stream().toList()) {
       Instant time = Instant.now().truncatedTo(ChronoUnit.SECONDS);
       String reason = summary(String.valueOf(status.getDiagnostics()));
