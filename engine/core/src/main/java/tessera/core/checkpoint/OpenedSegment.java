@@ -20,6 +20,11 @@ record OpenedSegment(
   }
 
   @Override
+  public int checksum() {
+    return segment.crc();
+  }
+
+  @Override
   public Optional<byte[]> tryRead(long at, int length, Predicate<byte[]> isIntact) {
     try {
       return SegmentSearch.readPart(reader, file, segment.offset() + at, length, isIntact);

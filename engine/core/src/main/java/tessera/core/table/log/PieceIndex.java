@@ -96,6 +96,15 @@ record PieceIndex(
     return true;
   }
 
+  /** The checksum of some bytes that its blocks follow, given that of those bytes. */
+  int checksumAfter(int before) {
+    int joined = before;
+    for (int block = 0; block < blocks(); block++) {
+      joined = CrcJoin.join(joined, checksums[block], blockEnds[block] - startOf(block));
+    }
+    return joined;
+  }
+
   static int checksum(byte[] bytes, int at, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, at, length);

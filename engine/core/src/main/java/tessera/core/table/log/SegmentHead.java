@@ -1,5 +1,6 @@
 package tessera.core.table.log;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -41,7 +42,10 @@ final class SegmentHead {
     return ByteBuffer.wrap(content).order(ByteOrder.LITTLE_ENDIAN);
   }
 
-  /** The whole head of a piece; empty if the segment is no piece, or its head cannot be had. */
+  /**
+   * The whole head of a piece; empty if the segment is no piece, or its head cannot be had. It has
+   * the checksum of each block, so it shows whether this is the piece that the manifest means.
+   */
   static Optional<byte[]> ofPiece(SavedBytes segment) {
     return segment
         .tryRead(0, PREFIX_BYTES, _ -> true)
@@ -51,7 +55,16 @@ final class SegmentHead {
         .flatMap(
             length ->
                 segment.tryRead(
-                    0, length, head -> head[0] == PIECE && matches(head, head, PREFIX_BYTES)));
+                    0, length, head -> head[0] == PIECE && matches(head, head, PREFIX_BYTES) && isOf(segment, head)));
+  }
+
+  private static boolean isOf(SavedBytes segment, byte[] head) {
+    try {
+      PieceIndex index = PieceIndex.read(new ByteArrayInputStream(head));
+      return index.checksumAfter(Bytes.checksum(head, head.length)) == segment.checksum();
+    } catch (IOException | WireException _) {
+      return false;
+    }
   }
 
   /** Whether the rest of an array is the content that a prefix announces. */

@@ -10,6 +10,9 @@ import java.util.function.Predicate;
 public interface SavedBytes {
   long length();
 
+  /** The CRC-32C of all its bytes, as the manifest has it. */
+  int checksum();
+
   /** Some of its bytes, from the first holder whose answer passes the caller's check. */
   Optional<byte[]> tryRead(long at, int length, Predicate<byte[]> isIntact);
 

@@ -1,5 +1,12 @@
 package tessera.core.table.log;
 
+import tessera.protocol.Shortage;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.util.Base64;
+import java.util.Comparator;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -41,6 +48,9 @@ import tessera.core.table.primitive.Merger;
 class SpillTest {
   private static final Merger SUM = Merger.ofLongs("tested", Merge.sum());
   private static final ObjectTable<String, String> TEXTS = declareTexts();
+
+  private static final int FIXTURE_ROUNDS = 59;
+  private static final int FIXTURE_KEYS = 1500;
 
   private final Disk disk = new Disk();
 
@@ -136,6 +146,10 @@ class SpillTest {
       KeyBatch batch = new KeyBatch(1);
       batch.setBytes(encoded);
       batch.add(0, encoded.length);
+      if (partition.hasRuns() && key % 2 == 0) {
+        partition.prefetch(
+            IntStream.range(key, key + 9).mapToObj(it -> Codec.STRING.encode(keyOf(it))).toList());
+      }
       List<Object> found = new ArrayList<>();
       partition.getAll(
           batch,
@@ -227,8 +241,21 @@ class SpillTest {
   private static final class InArray implements SavedBytes {
     private final byte[] bytes;
 
+    private final int checksum;
+
     InArray(byte[] bytes) {
+      this(bytes, bytes);
+    }
+
+    /** A holder has the first bytes, where the manifest means the second. */
+    InArray(byte[] bytes, byte[] meant) {
       this.bytes = bytes;
+      checksum = PieceIndex.checksum(meant, 0, meant.length);
+    }
+
+    @Override
+    public int checksum() {
+      return checksum;
     }
 
     @Override
@@ -430,6 +457,111 @@ class SpillTest {
     saved.uncopied.forEach(Runnable::run);
     assertThat(saved.subject.partition().readsInPlace()).isFalse();
     assertThat(saved.subject.read(77)).isEqualTo(value);
+  }
+
+  @Test
+  void intactPieceOfAnotherCheckpointIsNotOpened() {
+    List<byte[]> pieces = new ArrayList<>();
+    Subject numbers = new Numbers(1, Lifetime.JOB, limitedTo(1 << 20));
+    for (int value : List.of(1, 2)) {
+      Saved saved = new Saved(memory -> new Numbers(1, Lifetime.JOB, memory), limitedTo(1 << 20));
+      IntStream.range(0, 100_000).forEach(key -> saved.subject.write(WriteBuffer.PUT, key, value));
+      saved.subject.partition().commit();
+      saved.save(List.of(), /* undoable= */ false);
+      pieces.add(Collections.max(saved.chain.segments, Comparator.comparing(it -> it.length)));
+    }
+    assertThat(pieces.getFirst()).hasSameSizeAs(pieces.getLast());
+
+    assertThat(numbers.partition().headOf(new InArray(pieces.getFirst()))).isPresent();
+    assertThat(numbers.partition().headOf(new InArray(pieces.getFirst(), pieces.getLast())))
+        .isEmpty();
+  }
+
+  /**
+   * The file has the segments of a chain with several runs, a merge that is under way, tombstones
+   * and recent writes. Later releases must read it, so never replace it.
+   */
+  @ParameterizedTest
+  @CsvSource({"numbers, false", "numbers, true", "texts, false", "texts, true"})
+  void checkpointThatFormat11WroteIsRead(String kind, boolean opens) throws IOException {
+    Function<TableMemory, Subject> make =
+        kind.equals("texts") ? Texts::new : memory -> new Numbers(1, Lifetime.JOB, memory);
+    Subject model = make.apply(ample());
+    IntStream.range(0, FIXTURE_ROUNDS).forEach(round -> writeRoundOfFixture(model, round));
+    Saved tested = new Saved(make, ample());
+    List<byte[]> segments =
+        Files.readAllLines(Path.of("src/test/formats/11/spilled-" + kind + ".txt")).stream()
+            .map(Base64.getDecoder()::decode)
+            .toList();
+    tested.checkpoints.add(new Saved.Checkpoint(segments, /* lasting= */ true));
+    tested.opens = !opens;
+
+    tested.recover(0, /* keeps= */ false, limitedTo(4 << 10), /* undoable= */ false);
+
+    assertThat(tested.subject.partition().readsInPlace()).isEqualTo(opens);
+    tested.uncopied.forEach(Runnable::run);
+    for (int round = FIXTURE_ROUNDS; round < 2 * FIXTURE_ROUNDS; round++) {
+      checkSame(model, tested.subject, new Random(round), FIXTURE_KEYS);
+      for (Subject subject : List.of(model, tested.subject)) {
+        writeRoundOfFixture(subject, round);
+      }
+    }
+    IntStream.range(0, FIXTURE_KEYS)
+        .forEach(key -> assertThat(tested.subject.read(key)).isEqualTo(model.read(key)));
+  }
+
+  private static void writeRoundOfFixture(Subject subject, int round) {
+    Random random = new Random(round);
+    for (int left = round % 4 == 0 ? 100 : 6; left > 0; left--) {
+      int operation = random.nextInt(5) == 0 ? WriteBuffer.REMOVE : WriteBuffer.UPDATE;
+      subject.write(operation, random.nextInt(FIXTURE_KEYS), random.nextInt(7));
+    }
+    subject.partition().commit();
+  }
+
+  @Test
+  void servingTableIsFullBeforeItsDiskIsAndRemovalsGiveRoomBack() {
+    TableMemory memory = new TableMemory(Optional.of(new LocalFiles(disk)), /* serves= */ true);
+    memory.resize(2 << 20, 1);
+    Saved saved = new Saved(each -> new Numbers(20, Lifetime.JOB, each), memory);
+    IntStream.range(0, 100).forEach(at -> fill(saved.subject, 500 * at, 500 * (at + 1)));
+    assertThat(memory.shortage(0)).isEmpty();
+    List<Boolean> isFull = new ArrayList<>();
+    for (long mebibytes : List.of(1000L, 530L)) {
+      disk.freeBytes = mebibytes << 20;
+      saved.subject.partition().commit();
+      isFull.add(memory.shortage(0).orElseThrow().isFull());
+    }
+    assertThat(isFull).containsExactly(false, true);
+
+    IntStream.range(1000, 50_000)
+        .forEach(
+            key -> {
+              saved.subject.write(WriteBuffer.REMOVE, key, 0);
+              if (key % 500 == 499) {
+                saved.subject.partition().commit();
+              }
+            });
+    IntStream.range(0, 5000).forEach(_ -> saved.subject.partition().commit());
+    var _ = memory.shortage(0);
+    saved.subject.partition().commit();
+    assertThat(memory.shortage(0).orElseThrow().isFull()).isFalse();
+  }
+
+  @Test
+  void servingTableIsFullBeforeItsIndexesFillItsMemory() {
+    int limit = 96 << 10;
+    TableMemory memory = new TableMemory(Optional.of(new LocalFiles(disk)), /* serves= */ true);
+    memory.resize(limit, 1);
+    Subject numbers = new Numbers(1, Lifetime.JOB, memory);
+    List<Optional<Boolean>> isFull = new ArrayList<>();
+    for (int key = 0; !isFull.contains(Optional.of(true)); key += 100) {
+      fill(numbers, key, key + 100);
+      isFull.add(memory.shortage(0).map(Shortage::isFull));
+    }
+    assertThat(isFull.stream().distinct())
+        .containsExactly(Optional.empty(), Optional.of(false), Optional.of(true));
+    assertThat(numbers.partition().bytes()).isLessThan(limit);
   }
 
   @Test
