@@ -10,15 +10,24 @@ final class Latencies {
   void add(long dueNanos) {
     long now = System.nanoTime();
     byMillis.incrementAndGet(Math.clamp((now - dueNanos) / 1_000_000, 0, byMillis.length() - 1));
+    noteAnswer();
+  }
+
+  void noteAnswer() {
+    long now = System.nanoTime();
     if (now - lastNanos.get() > 1_000_000) {
       stallNanos.accumulateAndGet(now - lastNanos.getAndSet(now), Math::max);
     }
   }
 
+  long stallMillis() {
+    return stallNanos.get() / 1_000_000;
+  }
+
   String summary(long count) {
     return "p50 %d ms, p99 %d ms, max %d ms, longest stall %d ms"
         .formatted(
-            rank(count / 2), rank(count / 100 * 99), rank(count), stallNanos.get() / 1_000_000);
+            rank(count / 2), rank(count * 99 / 100), rank(count), stallMillis());
   }
 
   private int rank(long rank) {

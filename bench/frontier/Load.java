@@ -1,4 +1,9 @@
 import crawlercommons.urlfrontier.URLFrontierGrpc;
+import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import io.grpc.StatusException;
+import java.util.stream.IntStream;
+import java.util.concurrent.ThreadLocalRandom;
 import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
@@ -19,7 +24,10 @@ import java.util.function.IntConsumer;
  * were acknowledged. See the script {@code run}.
  *
  * <pre>
- * PORT SEED fill COUNT              as fast as it will go
+ * PORT SEED fill COUNT [PARTS]      as fast as it will go, with a line for each part
+ * PORT SEED crawl PAGES SECONDS     so many pages a second, each with 13 links of which a tenth are new
+ * PORT SEED check COUNT             reads back so many of the stored URLs
+ * PORT SEED probe SECONDS           repeats one put, through any errors, and reports the longest wait
  * PORT SEED steady RATE SECONDS     on a timetable, while crawlers lease and complete
  * PORT SEED rounds COUNT            completions of the same thousand URLs, one round each
  * </pre>
@@ -29,6 +37,9 @@ public final class Load {
   private static final int CRAWLERS = 2;
   private static final int WARM_UP_SECONDS = 5;
   private static final int WINDOW = 100_000;
+  private static final int QUEUES_A_CALL = 100;
+  private static final int LINKS = 13;
+  private static final int READERS = 512;
 
   private final int port;
   private final Web web;
@@ -49,30 +60,129 @@ public final class Load {
     Load load = new Load(Integer.parseInt(words[0]), Long.parseLong(words[1]));
     long number = Long.parseLong(words[3]);
     switch (words[2]) {
-      case "fill" -> load.fill(number);
+      case "fill" -> {
+        int parts = words.length > 4 ? Integer.parseInt(words[4]) : 1;
+        for (int part = 0; part < parts; part++) {
+          load.fill(number / parts);
+        }
+      }
+      case "crawl" -> {
+        load.crawl(number, WARM_UP_SECONDS);
+        System.out.println(load.crawl(number, Integer.parseInt(words[4])));
+      }
+      case "check" -> load.check(number);
+      case "probe" -> load.probe(number);
       case "steady" -> {
         // This JVM is cold, and would otherwise report its own compiling as the frontier's latency.
         load.steady(number / 4, WARM_UP_SECONDS);
         System.out.println(load.steady(number, Integer.parseInt(words[4])));
       }
       case "rounds" -> load.rounds(number);
-      default -> throw new IllegalArgumentException("expected fill, steady or rounds");
+      default -> throw new IllegalArgumentException("unknown mode " + words[2]);
     }
     System.exit(0);
   }
 
   private void fill(long count) throws InterruptedException {
     long start = System.nanoTime();
+    Latencies stalls = new Latencies();
     inParallel(
         STREAMS,
         first -> {
-          try (Stream stream = new Stream(connect(), WINDOW, _ -> {})) {
+          try (Stream stream = new Stream(connect(), WINDOW, _ -> stalls.noteAnswer())) {
             for (long at = first; at < count; at += STREAMS) {
               stream.put(web.discovered(stored + at));
             }
           }
         });
-    System.out.printf("filled at %,.0f URLs/s; %s%n", count / since(start), checked(count));
+    System.out.printf(
+        "filled at %,.0f URLs/s, longest stall %d ms; %s%n",
+        count / since(start), stalls.stallMillis(), checked(count));
+  }
+
+  /**
+   * Known links lead to any stored URL, which is harder than a real page's, most of which stay on
+   * its host. The latency of GetURLs runs from when the call was due.
+   */
+  private String crawl(long pagesASecond, int seconds) throws InterruptedException {
+    long calls = pagesASecond * seconds / QUEUES_A_CALL;
+    double gapNanos = 1e9 * seconds / calls;
+    GetParams wanted =
+        GetParams.newBuilder()
+            .setMaxQueues(QUEUES_A_CALL)
+            .setMaxUrlsPerQueue(1)
+            .setDelayRequestable(300)
+            .build();
+    Latencies latencies = new Latencies();
+    AtomicLong pages = new AtomicLong();
+    AtomicLong added = new AtomicLong();
+    long start = System.nanoTime();
+    inParallel(
+        STREAMS,
+        first -> {
+          ManagedChannel channel = connect();
+          try (Stream stream = new Stream(channel, WINDOW, _ -> {})) {
+            for (long call = first; call < calls; call += STREAMS) {
+              long due = start + (long) (call * gapNanos);
+              LockSupport.parkNanos(due - System.nanoTime());
+              List<URLInfo> leased = new ArrayList<>();
+              URLFrontierGrpc.newBlockingStub(channel).getURLs(wanted).forEachRemaining(leased::add);
+              latencies.add(due);
+              leased.forEach(page -> fetch(page, stream, added));
+              pages.addAndGet(leased.size());
+            }
+          }
+        });
+    return "%,.0f pages/s; GetURLs %s; %s"
+        .formatted(pages.get() / since(start), latencies.summary(calls), checked(added.get()));
+  }
+
+  private void fetch(URLInfo page, Stream stream, AtomicLong added) {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    for (int link = 0; link < LINKS; link++) {
+      boolean isNew = random.nextInt(10) == 0;
+      stream.put(web.discovered(isNew ? stored + added.getAndIncrement() : random.nextLong(stored)));
+    }
+    stream.put(known(page, Instant.now().getEpochSecond() + 30 * 86_400));
+  }
+
+  /** A missing URL ends the benchmark. */
+  private void check(long count) throws InterruptedException {
+    List<ManagedChannel> channels = IntStream.range(0, READERS / 16).mapToObj(_ -> connect()).toList();
+    inParallel(
+        READERS,
+        first -> {
+          var api = URLFrontierGrpc.newBlockingStub(channels.get(first % channels.size()));
+          for (long at = first; at < count; at += READERS) {
+            String url = web.url(ThreadLocalRandom.current().nextLong(stored));
+            api.getURLStatus(URLStatusRequest.newBuilder().setUrl(url).build());
+          }
+        });
+    System.out.printf("%,d URLs read back%n", count);
+  }
+
+  private void probe(long seconds) {
+    ManagedChannel channel = connect();
+    Latencies stalls = new Latencies();
+    System.out.println("probing");
+    boolean saved = false;
+    for (long start = System.nanoTime(); since(start) < seconds || !saved; ) {
+      try {
+        var call = URLFrontierGrpc.newBlockingV2Stub(channel).putURLs();
+        call.write(web.discovered(ThreadLocalRandom.current().nextLong(stored)));
+        call.halfClose();
+        AckMessage ack = call.read();
+        saved = ack != null && ack.getStatus() == AckMessage.Status.OK;
+      } catch (StatusException | InterruptedException _) {
+        saved = false;
+        channel.resetConnectBackoff();
+      }
+      if (saved) {
+        stalls.noteAnswer();
+      }
+      LockSupport.parkNanos(50_000_000);
+    }
+    System.out.printf("longest wait %d ms; %s%n", stalls.stallMillis(), checked(0));
   }
 
   /** Latency runs from when a URL was due to be sent, so a stall cannot hide the URLs behind it. */
@@ -86,7 +196,7 @@ public final class Load {
         STREAMS + CRAWLERS,
         first -> {
           if (first >= STREAMS) {
-            crawl(start, seconds, completed);
+            leaseAll(start, seconds, completed);
             return;
           }
           try (Stream stream =
@@ -108,7 +218,7 @@ public final class Load {
         count / took, completed.get() / took, latencies.summary(count), checked(count));
   }
 
-  private void crawl(long start, int seconds, AtomicLong completed) {
+  private void leaseAll(long start, int seconds, AtomicLong completed) {
     ManagedChannel channel = connect();
     GetParams wanted = GetParams.newBuilder().setMaxQueues(200).setMaxUrlsPerQueue(5).build();
     try (Stream stream = new Stream(channel, WINDOW, _ -> completed.incrementAndGet())) {
@@ -150,7 +260,7 @@ public final class Load {
 
   private long count() {
     return URLFrontierGrpc.newBlockingStub(connect())
-        .countURLs(CountUrlParams.getDefaultInstance())
+        .countURLs(CountUrlParams.newBuilder().setCrawlID("DEFAULT").build())
         .getValue();
   }
 

@@ -8,6 +8,6 @@ Date: 2027-01-09. Status: fixed.
 
 **Fix.** NaN comes last, as a missing row does, and the two zeros tie. They now tie in `inlinks` too.
 
-**Test.** `RankHeapTest`, and `InlinksTest.theTwoZerosAreEqualScores`. They failed without the fix.
+**Test.** `RankedUrlsTest`, and `InlinksTest.theTwoZerosAreEqualScores`. They failed without the fix.
 
 **Cost.** None.

@@ -49,6 +49,18 @@ class PlanIT {
   }
 
   @Test
+  void tablesThatSpillAreCountedOnTheDisks() throws Exception {
+    List<String> size = List.of("--entries=32M", "--entry-bytes=62", "--heap=550m", "--json");
+    JsonNode plan =
+        Results.json(Command.start(work, "plan", "frontier", "--port=1", size).succeeds().out());
+
+    // Such a frontier has taken 11 GB on four workers, before its largest merges.
+    assertThat(plan.get("disk_bytes").asLong()).isBetween(15_000_000_000L, 25_000_000_000L);
+    assertThat(plan.get("advised_workers").asInt()).isBetween(2, 4);
+    assertThat(plan.get("uncounted").toString()).doesNotContain("urls");
+  }
+
+  @Test
   void leidenIsGivenRoomForItsCoarseGraphs() throws Exception {
     JsonNode plan =
         Results.json(

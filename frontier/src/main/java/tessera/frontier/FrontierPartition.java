@@ -1,5 +1,6 @@
 package tessera.frontier;
 
+import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -139,12 +140,13 @@ final class FrontierPartition {
         items.addAll(put.items());
       }
     }
-    queues.prefetch(round, items.stream().map(item -> item.url().queue()).toList());
+    Iterator<Optional<Queue>> found =
+        queues.findAll(round, items.stream().map(item -> item.url().queue()).toList()).iterator();
     List<Long> urls = new ArrayList<>();
     List<Long> completed = new ArrayList<>();
     List<BTree.Path> dates = new ArrayList<>();
     for (Command.Item item : items) {
-      Queue queue = queues.find(round, item.url().queue()).orElse(null);
+      Queue queue = found.next().orElse(null);
       if (queue != null) {
         urls.add(queue.firstKey(item.url()));
         if (item.completion().isPresent()) {

@@ -1,5 +1,6 @@
 package tessera.frontier;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,6 +51,15 @@ final class Queues {
 
     /** Empty if the table has no such key. */
     List<Queue.Saved> saved = List.of();
+
+    Optional<Queue> find(Crawl crawl, QueueName name) {
+      for (Queue queue : queues) {
+        if (queue.crawl.equals(crawl) && !queue.deleted && queue.name.key().equals(name.key())) {
+          return Optional.of(queue);
+        }
+      }
+      return Optional.empty();
+    }
   }
 
   private final KeySpace keys;
@@ -72,7 +82,7 @@ final class Queues {
   /** Those that were due to be dropped, but have leases. */
   private final Map<Long, Bucket> pinned = new HashMap<>();
 
-  private final Map<Integer, Queue> byNumber = new HashMap<>();
+  private final Map<Integer, Queue> byIndex = new HashMap<>();
 
   /** Those that may have changed in this round. */
   final List<Queue> unsaved = new ArrayList<>();
@@ -118,35 +128,31 @@ final class Queues {
 
   Optional<Queue> find(RoundWrites round, QueueName name) {
     Crawl crawl = crawls.get(name.crawl());
-    if (crawl != null) {
-      for (Queue queue : bucket(round, keyOf(crawl, name)).queues) {
-        if (queue.crawl.equals(crawl) && !queue.deleted && queue.name.key().equals(name.key())) {
-          return Optional.of(queue);
-        }
-      }
-    }
-    return Optional.empty();
+    return crawl == null ? Optional.empty() : bucket(round, keyOf(crawl, name)).find(crawl, name);
   }
 
-  /** Reads these queues together, so that finding them waits for no disk. */
-  void prefetch(RoundWrites round, List<QueueName> names) {
-    List<Long> wanted = new ArrayList<>();
+  /** The same for many names, whose queues are read together. */
+  List<Optional<Queue>> findAll(RoundWrites round, List<QueueName> names) {
+    List<Long> wanted = new ArrayList<>(names.size());
     for (QueueName name : names) {
       crawl(name.crawl()).ifPresent(crawl -> wanted.add(keyOf(crawl, name)));
     }
-    load(round, wanted);
+    Iterator<Bucket> next = load(round, wanted).iterator();
+    return names.stream()
+        .map(name -> crawl(name.crawl()).flatMap(crawl -> next.next().find(crawl, name)))
+        .toList();
   }
 
   /** The queues that have these numbers, in their order. They may be deleted but not yet swept. */
   List<Queue> withNumbers(RoundWrites round, List<Integer> numbers) {
     List<Long> missing =
         numbers.stream()
-            .filter(number -> !byNumber.containsKey(number))
+            .filter(number -> !byIndex.containsKey(keys.indexOf(number)))
             .map(number -> FrontierTables.key(number, 0))
             .toList();
     round.queueKeys().prefetch(missing.stream());
-    load(round, missing.stream().flatMap(key -> round.queueKeys().get(key).stream()).toList());
-    return numbers.stream().map(byNumber::get).filter(Objects::nonNull).toList();
+    var _ = load(round, missing.stream().flatMap(key -> round.queueKeys().get(key).stream()).toList());
+    return numbers.stream().map(keys::indexOf).map(byIndex::get).filter(Objects::nonNull).toList();
   }
 
   /** The next few numbers that queues may have, from this one on. */
@@ -165,51 +171,50 @@ final class Queues {
   }
 
   private Bucket bucket(RoundWrites round, long key) {
-    if (!isLoaded(key)) {
-      load(round, List.of(key));
-    }
-    return Objects.requireNonNull(buckets.get(key));
+    Bucket bucket = inMemory(key);
+    return bucket != null ? bucket : load(round, List.of(key)).getFirst();
   }
 
-  private boolean isLoaded(long key) {
-    if (buckets.containsKey(key)) {
-      return true;
+  private @Nullable Bucket inMemory(long key) {
+    Bucket bucket = buckets.get(key);
+    if (bucket == null && (bucket = pinned.remove(key)) != null) {
+      buckets.put(key, bucket);
     }
-    Optional.ofNullable(pinned.remove(key)).ifPresent(bucket -> buckets.put(key, bucket));
-    return buckets.containsKey(key);
+    return bucket;
   }
 
-  private void load(RoundWrites round, List<Long> wanted) {
-    Map<Long, Bucket> missing = new LinkedHashMap<>();
+  private List<Bucket> load(RoundWrites round, List<Long> wanted) {
+    List<Bucket> found = new ArrayList<>(wanted.size());
+    List<Map.Entry<Long, Bucket>> missing = new ArrayList<>();
     for (long key : wanted) {
-      if (!isLoaded(key)) {
-        missing.computeIfAbsent(key, _ -> new Bucket());
+      Bucket bucket = inMemory(key);
+      if (bucket == null) {
+        bucket = new Bucket();
+        buckets.put(key, bucket);
+        missing.add(Map.entry(key, bucket));
       }
+      found.add(bucket);
     }
-    if (missing.isEmpty()) {
-      return;
-    }
-    round.queues().prefetch(missing.keySet().stream());
-    missing.forEach((key, bucket) -> bucket.saved = round.queues().get(key).orElse(List.of()));
+    round.queues().prefetch(missing.stream().map(Map.Entry::getKey));
+    missing.forEach(it -> it.getValue().saved = round.queues().get(it.getKey()).orElse(List.of()));
     round
         .tails()
         .prefetch(
-            missing.values().stream()
-                .flatMap(bucket -> bucket.saved.stream())
+            missing.stream()
+                .flatMap(each -> each.getValue().saved.stream())
                 .map(saved -> FrontierTables.key(saved.number(), 0)));
-    missing.forEach(
-        (key, bucket) -> {
-          for (Queue.Saved saved : bucket.saved) {
-            Crawl crawl = Objects.requireNonNull(crawlsById.get(saved.crawl()));
-            place(bucket, new Queue(saved, QueueSlots.read(round, saved.number()), crawl, nodes));
-          }
-          buckets.put(key, bucket);
-        });
+    for (Map.Entry<Long, Bucket> each : missing) {
+      for (Queue.Saved saved : each.getValue().saved) {
+        Crawl crawl = Objects.requireNonNull(crawlsById.get(saved.crawl()));
+        place(each.getValue(), new Queue(saved, QueueSlots.read(round, saved.number()), crawl, nodes));
+      }
+    }
+    return found;
   }
 
   private void place(Bucket bucket, Queue queue) {
     bucket.queues.add(queue);
-    byNumber.put(queue.number, queue);
+    byIndex.put(keys.indexOf(queue.number), queue);
   }
 
   // Adding.
@@ -309,7 +314,7 @@ final class Queues {
 
   /** A queue no longer has leases, so it may leave memory. */
   void unpin(Queue queue) {
-    var _ = isLoaded(keyOf(queue.crawl, queue.name));
+    var _ = inMemory(keyOf(queue.crawl, queue.name));
   }
 
   /** Ends a round: sweeps a little, and writes what has changed. Says whether anything may have. */
@@ -365,7 +370,7 @@ final class Queues {
       if (queues.stream().anyMatch(queue -> queue.leased > 0)) {
         pinned.put(each.getKey(), each.getValue());
       } else {
-        queues.forEach(queue -> byNumber.remove(queue.number));
+        queues.forEach(queue -> byIndex.remove(keys.indexOf(queue.number)));
       }
       oldest.remove();
     }
@@ -399,7 +404,7 @@ final class Queues {
   private void forget(RoundWrites round, Queue queue) {
     queue.crawl.unsweptQueues -= queue.deleted ? 1 : 0;
     bucket(round, keyOf(queue.crawl, queue.name)).queues.remove(queue);
-    byNumber.remove(queue.number);
+    byIndex.remove(keys.indexOf(queue.number));
     round.queueKeys().remove(queue.key(0));
     free.add(round, new Entry(0, queue.number));
   }

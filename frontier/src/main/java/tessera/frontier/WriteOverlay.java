@@ -1,5 +1,6 @@
 package tessera.frontier;
 
+import tessera.api.Partitioner;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,7 +13,7 @@ import tessera.api.ObjectTable;
 /** A partition of a table with this round's writes laid over it, so that a command sees them. */
 final class WriteOverlay<V> {
   /** The value is empty for a removal. */
-  private record Write<V>(Optional<V> value, boolean replaces) {}
+  private record Write<V>(long key, Optional<V> value, boolean replaces) {}
 
   private final ObjectTable.View<Long, V> table;
   private final Map<Long, Write<V>> written = new LinkedHashMap<>();
@@ -23,21 +24,21 @@ final class WriteOverlay<V> {
   }
 
   Optional<V> get(long key) {
-    Write<V> write = written.get(key);
+    Write<V> write = written.get(spread(key));
     return write != null ? write.value : table.get(key);
   }
 
   /** For small values that a round reads again and again, and that nobody changes in place. */
   Optional<V> getAndKeep(long key) {
-    Write<V> write = written.get(key);
-    return write != null ? write.value : kept.computeIfAbsent(key, table::get);
+    Write<V> write = written.get(spread(key));
+    return write != null ? write.value : kept.computeIfAbsent(spread(key), _ -> table.get(key));
   }
 
   /** Has these keys read together, so that a disk works on many at once. */
   void prefetch(Stream<Long> keys) {
     if (table.size() > 0) {
       List<Long> unread =
-          keys.filter(key -> !written.containsKey(key) && !kept.containsKey(key)).toList();
+          keys.filter(key -> !written.containsKey(spread(key)) && !kept.containsKey(spread(key))).toList();
       if (unread.size() > 1) {
         table.prefetch(unread);
       }
@@ -47,17 +48,17 @@ final class WriteOverlay<V> {
   /** Sets a key that has no value. */
   void add(long key, V value) {
     written.merge(
-        key,
-        new Write<>(Optional.of(value), /* replaces= */ false),
-        (before, now) -> new Write<>(now.value, before.replaces));
+        spread(key),
+        new Write<>(key, Optional.of(value), /* replaces= */ false),
+        (before, now) -> new Write<>(key, now.value, before.replaces));
   }
 
   void replace(long key, V value) {
-    written.put(key, new Write<>(Optional.of(value), /* replaces= */ true));
+    written.put(spread(key), new Write<>(key, Optional.of(value), /* replaces= */ true));
   }
 
   void remove(long key) {
-    written.put(key, new Write<>(Optional.empty(), /* replaces= */ true));
+    written.put(spread(key), new Write<>(key, Optional.empty(), /* replaces= */ true));
   }
 
   /** Visits what the previous round left. */
@@ -68,21 +69,21 @@ final class WriteOverlay<V> {
   /** The commit looks up each key that is replaced, one after another unless they are at hand. */
   void flush() {
     if (written.size() > 1) {
-      table.prefetch(
-          written.entrySet().stream()
-              .filter(each -> each.getValue().replaces)
-              .map(Map.Entry::getKey)
-              .toList());
+      table.prefetch(written.values().stream().filter(Write::replaces).map(Write::key).toList());
     }
-    written.forEach(
-        (key, write) -> {
-          if (write.value.isEmpty()) {
-            table.remove(key);
-          } else if (write.replaces) {
-            table.put(key, write.value.get());
-          } else {
-            table.update(key, write.value.get());
-          }
-        });
+    for (Write<V> write : written.values()) {
+      if (write.value.isEmpty()) {
+        table.remove(write.key);
+      } else if (write.replaces) {
+        table.put(write.key, write.value.get());
+      } else {
+        table.update(write.key, write.value.get());
+      }
+    }
+  }
+
+  /** One to one. A partition's keys share their low bits, and would crowd a hash map. */
+  private static long spread(long key) {
+    return Partitioner.mix(key);
   }
 }

@@ -1,5 +1,6 @@
 package tessera.cli.plan;
 
+import tessera.api.ObjectTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -28,12 +29,15 @@ import tessera.formats.vectors.Reserved;
  *
  * @param counts of the first input of each kind, under the names that the {@code loaded} event uses
  * @param uncounted the tables and values whose size depends on what kernels do
+ * @param diskBytes of the input
+ * @param spilledBytes what the tables that spill take of the disks
  * @param advice the job's own
  */
 record Forecast(
     Map<String, Long> counts,
     long tableBytes,
     long diskBytes,
+    long spilledBytes,
     Reserved reserved,
     long undividedBytes,
     List<String> uncounted,
@@ -41,8 +45,18 @@ record Forecast(
   /** Less leaves too little for buffers, however small the tables are. */
   static final long MIN_HEAP_BYTES = 128 << 20;
 
-  /** Samples the job's inputs. */
-  static Forecast of(Declarations job, FileStore files) throws IOException {
+  /** A spilled entry takes under 2, and most of the heap is for recent writes and merges. */
+  private static final int HEAP_BYTES_PER_ENTRY = 7;
+
+  /** Overwritten entries, merges, and the copies of two checkpoints. */
+  private static final int DISK_FACTOR = 10;
+
+  /**
+   * Samples the job's inputs.
+   *
+   * @param entries how many the tables that can spill will have; 0 if that is not known
+   */
+  static Forecast of(Declarations job, FileStore files, long entries, long entryBytes) throws IOException {
     Map<String, Long> counts = new LinkedHashMap<>();
     long tableBytes = 0;
     long diskBytes = 0;
@@ -63,13 +77,17 @@ record Forecast(
         }
       }
     }
+    if (entries > 0) {
+      counts.put("entries", entries);
+    }
     Reserved reserved = Reserved.by(job.allInputs(), files);
     // A job that reserves memory has counted its tables itself.
-    List<String> uncounted = !reserved.parts().isEmpty() ? List.of() : uncountedIn(job, counted);
+    List<String> uncounted = !reserved.parts().isEmpty() ? List.of() : uncountedIn(job, counted, entries > 0);
     return new Forecast(
         counts,
-        tableBytes + reserved.partitioned(),
+        tableBytes + reserved.partitioned() + HEAP_BYTES_PER_ENTRY * entries,
         diskBytes,
+        DISK_FACTOR * entries * entryBytes,
         reserved,
         undividedBytes,
         uncounted,
@@ -120,10 +138,16 @@ record Forecast(
     return fewest + Math.ceilDiv(fewest, Assignment.partitionsPerWorker(fewest)) + 1;
   }
 
-  private static List<String> uncountedIn(Declarations job, List<Keys> counted) {
+  private static boolean spills(Table table) {
+    return table instanceof ObjectTable<?, ?>
+        || (RowFormat.of(table).isPresent() && !(table.keys() instanceof Keys.Dense));
+  }
+
+  private static List<String> uncountedIn(Declarations job, List<Keys> counted, boolean countsEntries) {
     Stream<String> tables =
         job.allTables().stream()
             .filter(table -> !counted.contains(table.keys()) || RowFormat.of(table).isEmpty())
+            .filter(table -> !countsEntries || !spills(table))
             .map(Table::name);
     return Stream.concat(tables, job.heapValues().stream()).toList();
   }

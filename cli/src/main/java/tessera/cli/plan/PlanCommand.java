@@ -32,11 +32,14 @@ import tessera.server.WorkerMemory;
       "%nIt takes a job as \"run\" does, and needs no --output.",
       "%nExamples:",
       "  tessera plan pagerank --input hdfs://nn/links --heap 12g",
-      "  tessera plan components --input links --workers 4 --json"
+      "  tessera plan components --input links --workers 4 --json",
+      "  tessera plan frontier --port 7071 --entries 20000M --entry-bytes 70 --heap 12g"
     })
 public final class PlanCommand implements Action {
   /** What a worker takes by default of a machine with 4 GiB. */
   private static final long USUAL_HEAP_BYTES = WorkerMemory.defaultHeapBytes(4L << 30);
+
+  private static final long MAX_TABLE_BYTES = 1L << 56;
 
   @Mixin JobChoice job = new JobChoice();
 
@@ -52,6 +55,18 @@ public final class PlanCommand implements Action {
       description = "Plans for this many. Default: as many as are advised.")
   int workers;
 
+  @Option(
+      names = "--entries",
+      paramLabel = "COUNT",
+      description = "How many the tables with keys of their own will hold, such as 500M.")
+  String entries = "";
+
+  @Option(
+      names = "--entry-bytes",
+      paramLabel = "N",
+      description = "The mean size of their keys and values together. Default: 64.")
+  int entryBytes = 64;
+
   @Option(names = "--json", description = "Prints one JSON object.")
   boolean json;
 
@@ -66,9 +81,14 @@ public final class PlanCommand implements Action {
     if (heapBytes < Forecast.MIN_HEAP_BYTES) {
       throw new BadInputException("--heap: a worker needs at least 128m, found \"" + heap + "\"");
     }
-    Forecast forecast = Forecast.of(declare(), Storage.files());
+    long count =
+        entries.isEmpty()
+            ? 0
+            : new Arguments(List.of("--entries=" + entries), "/")
+                .integer("--entries", 1, MAX_TABLE_BYTES / entryBytes);
+    Forecast forecast = Forecast.of(declare(), Storage.files(), count, entryBytes);
     if (forecast.counts().isEmpty()) {
-      throw new BadInputException(job.code() + " has no input to sample");
+      throw new BadInputException(job.code() + " has no input to sample; give --entries");
     }
     int planned = workers > 0 ? workers : forecast.advisedWorkers(heapBytes);
     PlanText advice = new PlanText(forecast, planned, heapBytes);

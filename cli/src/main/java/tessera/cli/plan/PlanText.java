@@ -17,7 +17,8 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
         .put("advice", forecast.advice())
         .put("table_bytes", forecast.tableBytes())
         .put("replicated_bytes", forecast.onEachWorker())
-        .put("disk_bytes", forecast.diskBytes())
+        .put("disk_bytes", forecast.diskBytes() + forecast.spilledBytes())
+        .put("spilled_bytes", forecast.spilledBytes())
         .put("needed_heap_bytes", forecast.heapBytes(workers))
         .put("heap_bytes", heapBytes)
         .put("fewest_workers", forecast.fewestWorkers(heapBytes))
@@ -25,7 +26,7 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
   }
 
   String asText() {
-    StringJoiner counts = new StringJoiner(" and ", "The input has about ", ".\n");
+    StringJoiner counts = new StringJoiner(" and ", forecast.spilledBytes() > 0 ? "The job has about " : "The input has about ", ".\n");
     for (Map.Entry<String, Long> count : forecast.counts().entrySet()) {
       counts.add(
           Numbers.grouped(rounded(count.getValue())) + " " + count.getKey().replace('_', ' '));
@@ -36,9 +37,12 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
       text.add(row("And on every worker", forecast.onEachWorker()));
     }
     text.add(row("Input on local disks", forecast.diskBytes()));
+    if (forecast.spilledBytes() > 0) {
+      text.add(row("Tables on local disks", forecast.spilledBytes()));
+    }
     text.add("For each worker, with --workers " + workers + ":");
     text.add(row("  heap, at least", forecast.heapBytes(workers)));
-    text.add(row("  free disk space", forecast.diskBytes() / workers));
+    text.add(row("  free disk space", (forecast.diskBytes() + forecast.spilledBytes()) / workers));
     if (!forecast.uncounted().isEmpty()) {
       text.add(
           "Not counted, as kernels decide their size: " + String.join(", ", forecast.uncounted()));

@@ -1,5 +1,6 @@
 package tessera.core.coordinator.checkpoint;
 
+import tessera.core.table.partition.TablePartition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -46,6 +47,9 @@ public record ChainCompaction(
   private static final int WASTE_FRACTION = 8;
 
   private static final int CHECKPOINTS_OF_SLACK = 4;
+
+  /** Twice the most that a serving partition has of recent writes. */
+  private static final long SPILLED_SLACK_BYTES = 32 << 20;
 
   private static final long SMALL_CHAIN_BYTES = 256 << 10;
 
@@ -122,6 +126,9 @@ public record ChainCompaction(
     record Waste(SavedFile file, long dead, double worth) {}
     List<Waste> wastes = new ArrayList<>();
     long excess = -CHECKPOINTS_OF_SLACK * PACE_BYTES * members.size();
+    if (paceBytes < Long.MAX_VALUE) {
+      excess -= base.chains().stream().mapToLong(ChainCompaction::slackOf).sum();
+    }
     for (SavedFile file : base.files()) {
       long live = uses.getOrDefault(file.name(), List.of()).stream().mapToLong(Use::bytes).sum();
       if (live > 0) {
@@ -137,6 +144,17 @@ public record ChainCompaction(
       excess -= wastes.get(needed).dead;
     }
     return wastes.subList(0, needed).stream().map(Waste::file);
+  }
+
+  /**
+   * A serving partition that has spilled drops its recent segments whenever it writes a run. They
+   * share files with those of others, which will soon do the same, so they are not worth moving.
+   */
+  private static long slackOf(Chain chain) {
+    boolean hasSpilled =
+        !chain.segments().isEmpty()
+            && chain.segments().getFirst().bytes() == TablePartition.SUMMARY_BYTES;
+    return hasSpilled ? Math.min(SPILLED_SLACK_BYTES, 2 * bytesOf(chain)) : 0;
   }
 
   /**
@@ -167,11 +185,15 @@ public record ChainCompaction(
   }
 
   private static boolean isSmall(Chain chain) {
+    return bytesOf(chain) <= SMALL_CHAIN_BYTES;
+  }
+
+  private static long bytesOf(Chain chain) {
     long bytes = 0;
     for (Manifest.Segment segment : chain.segments()) {
       bytes += segment.bytes();
     }
-    return bytes <= SMALL_CHAIN_BYTES;
+    return bytes;
   }
 
   private static SegmentRewrite rewriteOf(Chain chain, int position) {

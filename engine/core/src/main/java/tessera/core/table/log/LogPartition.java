@@ -341,7 +341,8 @@ abstract sealed class LogPartition implements TablePartition
     }
     if (!hasRuns() || frozen.size() > 0) {
       RunWriter run = runs.begin();
-      try (RecordSorter sorter = new RecordSorter(memory)) {
+      try (RecordSorter sorter =
+          new RecordSorter(memory, memory.flushBytes(), frozen.log().recordBytes())) {
         frozen.forEachRecord(/* withTombstones= */ true, sorter::add);
         for (RecordCursor records = sorter.sorted(); records.next(); ) {
           run.add(records.bytes, records.at);

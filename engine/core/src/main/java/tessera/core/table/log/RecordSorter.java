@@ -27,13 +27,18 @@ final class RecordSorter implements AutoCloseable {
   /** The oldest first. Here a run's age is how often its records have been merged. */
   private final List<Run> runs = new ArrayList<>();
 
-  private ByteSink buffer = new ByteSink(0);
+  private ByteSink buffer;
   private int count;
   private long addedBytes;
 
   RecordSorter(TableMemory memory) {
+    this(memory, memory.sortBytes(), 0);
+  }
+
+  RecordSorter(TableMemory memory, int bufferBytes, long expectedBytes) {
     this.memory = memory;
-    bufferBytes = memory.sortBytes();
+    this.bufferBytes = bufferBytes;
+    buffer = new ByteSink((int) Math.min(bufferBytes, expectedBytes));
   }
 
   long addedBytes() {

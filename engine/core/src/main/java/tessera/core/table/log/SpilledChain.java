@@ -1,5 +1,6 @@
 package tessera.core.table.log;
 
+import tessera.core.table.partition.TablePartition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -32,7 +33,7 @@ final class SpilledChain {
    * @param code a hash of the code that has placed the keys, or has checked their places
    */
   record Summary(long entries, int segments, boolean changesAreNewestRun, long code) {
-    private static final int BYTES = 2 * Long.BYTES + Integer.BYTES + 1;
+    private static final int BYTES = TablePartition.SUMMARY_BYTES - SegmentHead.PREFIX_BYTES;
 
     static Summary read(InputStream segment) throws IOException {
       ByteBuffer head = SegmentHead.read(segment, BYTES);

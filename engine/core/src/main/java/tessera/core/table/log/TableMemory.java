@@ -160,6 +160,13 @@ public final class TableMemory {
     return (int) Math.min(shareBytes() / 2, MAX_SORT_BYTES);
   }
 
+  /** For sorting a map into a run. That of a serving job should need no file besides the run. */
+  int flushBytes() {
+    return serves
+        ? (int) Math.min(limitBytes / 8, MAX_SERVING_SHARE_BYTES + MAX_SERVING_SHARE_BYTES / 4)
+        : sortBytes();
+  }
+
   int pieceBytes() {
     return (int) Math.min(limitBytes / 32, MAX_PIECE_BYTES);
   }

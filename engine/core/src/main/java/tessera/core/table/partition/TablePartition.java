@@ -11,6 +11,9 @@ import tessera.core.step.Snapshot;
  * pending one, which is guarded by the partition's monitor.
  */
 public interface TablePartition {
+  /** The length of the segment with which the chain of a partition that has spilled begins. */
+  int SUMMARY_BYTES = 30;
+
   /** How many entries the frozen version holds. */
   long size();
 

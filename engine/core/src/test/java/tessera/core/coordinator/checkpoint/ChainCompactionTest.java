@@ -1,5 +1,6 @@
 package tessera.core.coordinator.checkpoint;
 
+import tessera.core.table.partition.TablePartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -80,6 +81,21 @@ class ChainCompactionTest {
     }
     assertThat(onDisk()).isLessThan(1250 * MB);
     assertThat(written).isLessThan(5000 * MB);
+  }
+
+  @Test
+  void recentSegmentsOfASpilledPartitionAreNotMovedUntilThereIsMuchWaste() {
+    ChainCompaction compaction = epoch(true);
+    save(HERE, List.of(), TablePartition.SUMMARY_BYTES, 0);
+    for (int i = 0; i < 60; i++) {
+      save(HERE, List.of(), MB, MB);
+    }
+    assertThat(compaction.choose(manifest, safeFiles())).isEmpty();
+
+    for (int i = 0; i < 60; i++) {
+      save(HERE, List.of(), MB, MB);
+    }
+    assertThat(compaction.choose(manifest, safeFiles())).isNotEmpty();
   }
 
   @Test
