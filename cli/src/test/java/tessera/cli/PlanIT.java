@@ -54,7 +54,7 @@ class PlanIT {
     JsonNode plan =
         Results.json(Command.start(work, "plan", "frontier", "--port=1", size).succeeds().out());
 
-    // Such a frontier has taken 11 GB on four workers, before its largest merges.
+    // Such a frontier has taken 17 GB on four workers.
     assertThat(plan.get("disk_bytes").asLong()).isBetween(15_000_000_000L, 25_000_000_000L);
     assertThat(plan.get("advised_workers").asInt()).isBetween(2, 4);
     assertThat(plan.get("uncounted").toString()).doesNotContain("urls");

@@ -22,7 +22,7 @@ final class OverlappedReads {
   private static final Executor HELPERS =
       new ThreadPoolExecutor(
           0,
-          2 * MAX_HELPERS,
+          MAX_HELPERS,
           1,
           TimeUnit.MINUTES,
           new SynchronousQueue<>(),
