@@ -30,6 +30,9 @@ import tessera.frontier.protocol.Url;
 final class Queue {
   static final long NO_DELAY_OF_ITS_OWN = -1;
 
+  /** Of the URLs after the cursor, once some have turned out not to be fresh. */
+  private static final int MAX_READ_AHEAD = 1024;
+
   /**
    * What a queue saves, beside its {@link QueueSlots}. Most discoveries change none of it.
    *
@@ -268,6 +271,8 @@ final class Queue {
         round,
         url,
         slot -> {
+          // Otherwise a lease would have to read all that were completed without one.
+          cursor = fresh == 0 ? members.count() : cursor;
           round.urls().add(key(slot), StoredUrl.discovered(url));
           members.add(round, slot);
           fresh++;
@@ -364,7 +369,11 @@ final class Queue {
     if (due.isPresent()) {
       return Optional.of(new Next(due.getAsInt(), stored(round, due.getAsInt()).in(name), false));
     }
-    for (; fresh > 0; cursor++) {
+    for (int passed = 0, readTo = cursor + 1; fresh > 0; cursor++, passed++) {
+      if (cursor == readTo) {
+        readTo += Math.min(Math.min(2 * passed, MAX_READ_AHEAD), members.count() - cursor);
+        round.urls().prefetch(keysOf(round, List.of(new Stretch(this, cursor, readTo))).stream());
+      }
       int slot = members.slot(round, cursor);
       StoredUrl url = stored(round, slot);
       if (isFresh(round, slot, url)) {

@@ -31,16 +31,22 @@ final class FakeFrontier implements FrontierJob {
   private final Service<Envelope, Answer> service;
   private final Kernel<Codec.Nothing> conversion;
   private final int partitions;
+  private final Map<String, ObjectTable<?, ?>> declared = new HashMap<>();
   private final Map<String, FakeTable<?, ?>> tables = new HashMap<>();
   private final Map<Integer, Object> derived = new HashMap<>();
   private volatile long nanos;
   private long aggregate;
+
+  /** How many single keys the job has read. */
+  volatile long reads;
+
   volatile Optional<String> whyFull = Optional.empty();
 
   @SuppressWarnings("unchecked")
   FakeFrontier(int partitions) {
     this.partitions = partitions;
     Declarations job = Declarations.of(new Frontier(), new Arguments(List.of("--port=1"), "/"));
+    job.allTables().forEach(table -> declared.put(table.name(), (ObjectTable<?, ?>) table));
     service = (Service<Envelope, Answer>) job.allServices().getFirst();
     conversion = (Kernel<Codec.Nothing>) job.allKernels().getFirst();
   }
@@ -71,6 +77,13 @@ final class FakeFrontier implements FrontierJob {
       passes++;
     } while (aggregate > 0);
     return passes;
+  }
+
+  /** Stores an encoded row, as an earlier release did. */
+  @SuppressWarnings("unchecked")
+  synchronized void store(String table, long key, byte[] value) {
+    var part = (FakeTable<Long, ?>) view(declared.get(table), (int) (key >>> 32) % partitions);
+    part.frozen.put(key, value);
   }
 
   synchronized long entries(String table) {
@@ -159,6 +172,7 @@ final class FakeFrontier implements FrontierJob {
 
     @Override
     public Optional<V> get(K key) {
+      reads++;
       return Optional.ofNullable(frozen.get(key)).map(table.valueCodec()::decode);
     }
 

@@ -130,6 +130,24 @@ class ManyQueuesTest {
   }
 
   @Test
+  void firstLeaseAfterARecoveryReadsFewRowsHoweverManyUrlsWereLoaded() {
+    List<Command.Item> items = new ArrayList<>();
+    for (int page = 0; page < 20_000; page++) {
+      String host = page % 2 == 0 ? "large" : "h" + page;
+      items.add(item("http://" + host + "/" + page, Optional.of(today + 1 + page)));
+    }
+    items.add(item("http://large/new", Optional.empty()));
+    run(new Command.Put(items, today));
+    frontier.recover();
+    frontier.reads = 0;
+
+    assertThat(lease(9, 9)).containsExactly("http://large/new");
+    assertThat(run(new Command.ListQueues("crawl", false, 9000, 1, today)))
+        .isEqualTo(new Answer.Keys(List.of("h17999"), 10_001));
+    assertThat(frontier.reads).isLessThan(50);
+  }
+
+  @Test
   void fullFrontierRefusesOnlyNewUrls() {
     Command.Item known = item("http://a/1", Optional.empty());
     run(new Command.Put(List.of(known, item("http://b/1", Optional.empty())), today));

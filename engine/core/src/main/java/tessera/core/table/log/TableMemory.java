@@ -106,10 +106,10 @@ public final class TableMemory {
     if (hasRuns && bytes >= (serves ? MAX_SERVING_SHARE_BYTES : shareBytes())) {
       return true;
     }
-    // The mean is weighted by size, so the largest map reaches it.
+    // The mean is weighted by size, so the largest map reaches it. A restore cannot wait for that.
     return isOverLimit()
         && bytes >= shareBytes() / LEAST_RUN_FRACTION
-        && bytes >> 10 >= mapSquares.get() / Math.max(1, mapSizes.get());
+        && (isFarOverLimit() || bytes >> 10 >= mapSquares.get() / Math.max(1, mapSizes.get()));
   }
 
   /** A round that writes more to a spilled partition is committed as a run of its own. */
