@@ -26,8 +26,7 @@ final class Latencies {
 
   String summary(long count) {
     return "p50 %d ms, p99 %d ms, max %d ms, longest stall %d ms"
-        .formatted(
-            rank(count / 2), rank(count * 99 / 100), rank(count), stallMillis());
+        .formatted(rank(count / 2), rank(count * 99 / 100), rank(count), stallMillis());
   }
 
   private int rank(long rank) {

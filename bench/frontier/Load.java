@@ -1,23 +1,23 @@
 import crawlercommons.urlfrontier.URLFrontierGrpc;
-import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
-import io.grpc.StatusException;
-import java.util.stream.IntStream;
-import java.util.concurrent.ThreadLocalRandom;
 import crawlercommons.urlfrontier.Urlfrontier.CountUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import crawlercommons.urlfrontier.Urlfrontier.URLStatusRequest;
 import io.grpc.Grpc;
 import io.grpc.InsecureChannelCredentials;
 import io.grpc.ManagedChannel;
+import io.grpc.StatusException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Puts new URLs into a frontier on this machine, and checks that it then holds exactly as many as
@@ -126,7 +126,9 @@ public final class Load {
               long due = start + (long) (call * gapNanos);
               LockSupport.parkNanos(due - System.nanoTime());
               List<URLInfo> leased = new ArrayList<>();
-              URLFrontierGrpc.newBlockingStub(channel).getURLs(wanted).forEachRemaining(leased::add);
+              URLFrontierGrpc.newBlockingStub(channel)
+                  .getURLs(wanted)
+                  .forEachRemaining(leased::add);
               latencies.add(due);
               leased.forEach(page -> fetch(page, stream, added));
               pages.addAndGet(leased.size());
@@ -141,14 +143,16 @@ public final class Load {
     ThreadLocalRandom random = ThreadLocalRandom.current();
     for (int link = 0; link < LINKS; link++) {
       boolean isNew = random.nextInt(10) == 0;
-      stream.put(web.discovered(isNew ? stored + added.getAndIncrement() : random.nextLong(stored)));
+      stream.put(
+          web.discovered(isNew ? stored + added.getAndIncrement() : random.nextLong(stored)));
     }
     stream.put(known(page, Instant.now().getEpochSecond() + 30 * 86_400));
   }
 
   /** A missing URL ends the benchmark. */
   private void check(long count) throws InterruptedException {
-    List<ManagedChannel> channels = IntStream.range(0, READERS / 16).mapToObj(_ -> connect()).toList();
+    List<ManagedChannel> channels =
+        IntStream.range(0, READERS / 16).mapToObj(_ -> connect()).toList();
     inParallel(
         READERS,
         first -> {

@@ -1,8 +1,8 @@
 package tessera.frontier;
 
-import java.util.Iterator;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;

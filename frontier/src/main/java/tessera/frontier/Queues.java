@@ -1,6 +1,5 @@
 package tessera.frontier;
 
-import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,6 +15,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import tessera.frontier.BTree.Entry;
 import tessera.frontier.protocol.QueueName;
 
@@ -151,7 +151,8 @@ final class Queues {
             .map(number -> FrontierTables.key(number, 0))
             .toList();
     round.queueKeys().prefetch(missing.stream());
-    var _ = load(round, missing.stream().flatMap(key -> round.queueKeys().get(key).stream()).toList());
+    var _ =
+        load(round, missing.stream().flatMap(key -> round.queueKeys().get(key).stream()).toList());
     return numbers.stream().map(keys::indexOf).map(byIndex::get).filter(Objects::nonNull).toList();
   }
 
@@ -206,7 +207,9 @@ final class Queues {
     for (Map.Entry<Long, Bucket> each : missing) {
       for (Queue.Saved saved : each.getValue().saved) {
         Crawl crawl = Objects.requireNonNull(crawlsById.get(saved.crawl()));
-        place(each.getValue(), new Queue(saved, QueueSlots.read(round, saved.number()), crawl, nodes));
+        place(
+            each.getValue(),
+            new Queue(saved, QueueSlots.read(round, saved.number()), crawl, nodes));
       }
     }
     return found;

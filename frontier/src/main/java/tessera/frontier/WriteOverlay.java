@@ -1,6 +1,5 @@
 package tessera.frontier;
 
-import tessera.api.Partitioner;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import tessera.api.ObjectTable;
+import tessera.api.Partitioner;
 
 /** A partition of a table with this round's writes laid over it, so that a command sees them. */
 final class WriteOverlay<V> {
@@ -38,7 +38,8 @@ final class WriteOverlay<V> {
   void prefetch(Stream<Long> keys) {
     if (table.size() > 0) {
       List<Long> unread =
-          keys.filter(key -> !written.containsKey(spread(key)) && !kept.containsKey(spread(key))).toList();
+          keys.filter(key -> !written.containsKey(spread(key)) && !kept.containsKey(spread(key)))
+              .toList();
       if (unread.size() > 1) {
         table.prefetch(unread);
       }

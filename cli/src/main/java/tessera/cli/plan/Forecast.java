@@ -1,6 +1,5 @@
 package tessera.cli.plan;
 
-import tessera.api.ObjectTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.Input;
 import tessera.api.Keys;
+import tessera.api.ObjectTable;
 import tessera.api.Points;
 import tessera.api.Table;
 import tessera.cli.command.Numbers;
@@ -56,7 +56,8 @@ record Forecast(
    *
    * @param entries how many the tables that can spill will have; 0 if that is not known
    */
-  static Forecast of(Declarations job, FileStore files, long entries, long entryBytes) throws IOException {
+  static Forecast of(Declarations job, FileStore files, long entries, long entryBytes)
+      throws IOException {
     Map<String, Long> counts = new LinkedHashMap<>();
     long tableBytes = 0;
     long diskBytes = 0;
@@ -82,7 +83,8 @@ record Forecast(
     }
     Reserved reserved = Reserved.by(job.allInputs(), files);
     // A job that reserves memory has counted its tables itself.
-    List<String> uncounted = !reserved.parts().isEmpty() ? List.of() : uncountedIn(job, counted, entries > 0);
+    List<String> uncounted =
+        !reserved.parts().isEmpty() ? List.of() : uncountedIn(job, counted, entries > 0);
     return new Forecast(
         counts,
         tableBytes + reserved.partitioned() + HEAP_BYTES_PER_ENTRY * entries,
@@ -143,7 +145,8 @@ record Forecast(
         || (RowFormat.of(table).isPresent() && !(table.keys() instanceof Keys.Dense));
   }
 
-  private static List<String> uncountedIn(Declarations job, List<Keys> counted, boolean countsEntries) {
+  private static List<String> uncountedIn(
+      Declarations job, List<Keys> counted, boolean countsEntries) {
     Stream<String> tables =
         job.allTables().stream()
             .filter(table -> !counted.contains(table.keys()) || RowFormat.of(table).isEmpty())

@@ -26,7 +26,11 @@ record PlanText(Forecast forecast, int workers, long heapBytes) {
   }
 
   String asText() {
-    StringJoiner counts = new StringJoiner(" and ", forecast.spilledBytes() > 0 ? "The job has about " : "The input has about ", ".\n");
+    StringJoiner counts =
+        new StringJoiner(
+            " and ",
+            forecast.spilledBytes() > 0 ? "The job has about " : "The input has about ",
+            ".\n");
     for (Map.Entry<String, Long> count : forecast.counts().entrySet()) {
       counts.add(
           Numbers.grouped(rounded(count.getValue())) + " " + count.getKey().replace('_', ' '));

@@ -101,6 +101,6 @@ class ForecastTest {
 
   private Forecast plan(Job job, String options) throws IOException {
     Arguments arguments = new Arguments(List.of(options.split(" ")), work.toString());
-    return Forecast.of(Declarations.of(job, arguments), Storage.files());
+    return Forecast.of(Declarations.of(job, arguments), Storage.files(), 0, 0);
   }
 }

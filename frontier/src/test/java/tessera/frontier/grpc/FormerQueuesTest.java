@@ -58,13 +58,22 @@ class FormerQueuesTest {
     store("leases", 0, slots[0], new SavedLease(1, 100_000, 0));
     store("queues", 0, 0, new SavedQueue(name("a.example"), 6, slots, 5, 1, 1, 20, 0, true, false));
     int[] deleted = {url(2, "b.example", "/deleted", 7)};
-    store("queues", 2, 0, new SavedQueue(name("b.example"), 1, deleted, 1, 0, 0, -1, 0, true, true));
+    store(
+        "queues", 2, 0, new SavedQueue(name("b.example"), 1, deleted, 1, 0, 0, -1, 0, true, true));
     int[] page = IntStream.range(0, 16).map(at -> url(5, "b.example", "/" + at, -1)).toArray();
     frontier.store("pages", 5L << 32, Codec.INTS.encode(page));
     frontier.store("limits", 5L << 32, Codec.LONG.encode(2L));
-    store("queues", 5, 0, new SavedQueue(name("b.example"), 16, new int[0], 0, 16, 0, -1, 0, false, false));
+    store(
+        "queues",
+        5,
+        0,
+        new SavedQueue(name("b.example"), 16, new int[0], 0, 16, 0, -1, 0, false, false));
     int[] blocked = {url(6, "c.example", "/blocked", -1)};
-    store("queues", 6, 0, new SavedQueue(name("c.example"), 1, blocked, 0, 1, 0, -1, tomorrow, false, false));
+    store(
+        "queues",
+        6,
+        0,
+        new SavedQueue(name("c.example"), 1, blocked, 0, 1, 0, -1, tomorrow, false, false));
 
     frontier.upgrade();
     frontier.recover();
@@ -99,7 +108,8 @@ class FormerQueuesTest {
 
   @SuppressWarnings("unchecked")
   private <V extends Record> void store(String table, int upper, int lower, V value) {
-    frontier.store(table, key(upper, lower), Codec.ofRecord((Class<V>) value.getClass()).encode(value));
+    frontier.store(
+        table, key(upper, lower), Codec.ofRecord((Class<V>) value.getClass()).encode(value));
   }
 
   private static long key(int upper, int lower) {

@@ -1,6 +1,5 @@
 package tessera.core.coordinator.checkpoint;
 
-import tessera.core.table.partition.TablePartition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import tessera.core.store.Manifest;
 import tessera.core.store.Manifest.Chain;
 import tessera.core.store.Manifest.SavedFile;
 import tessera.core.store.ReplicaSet;
+import tessera.core.table.partition.TablePartition;
 import tessera.protocol.EpochMessage.SegmentRewrite;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;

@@ -55,7 +55,12 @@ final class SegmentHead {
         .flatMap(
             length ->
                 segment.tryRead(
-                    0, length, head -> head[0] == PIECE && matches(head, head, PREFIX_BYTES) && isOf(segment, head)));
+                    0,
+                    length,
+                    head ->
+                        head[0] == PIECE
+                            && matches(head, head, PREFIX_BYTES)
+                            && isOf(segment, head)));
   }
 
   private static boolean isOf(SavedBytes segment, byte[] head) {

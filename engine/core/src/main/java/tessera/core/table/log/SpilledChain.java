@@ -1,6 +1,5 @@
 package tessera.core.table.log;
 
-import tessera.core.table.partition.TablePartition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,6 +16,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tessera.core.step.Snapshot;
 import tessera.core.table.partition.Segment;
+import tessera.core.table.partition.TablePartition;
 
 /**
  * The saved form of a partition that has spilled, which lasts from epoch to epoch. Its first

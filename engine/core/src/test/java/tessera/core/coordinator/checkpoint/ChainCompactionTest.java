@@ -1,6 +1,5 @@
 package tessera.core.coordinator.checkpoint;
 
-import tessera.core.table.partition.TablePartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import tessera.core.health.FakeCluster;
 import tessera.core.store.Dataset;
 import tessera.core.store.Manifest;
 import tessera.core.store.Store;
+import tessera.core.table.partition.TablePartition;
 import tessera.protocol.EpochMessage.ChainChange;
 import tessera.protocol.EpochMessage.SavedFileReport;
 import tessera.protocol.EpochMessage.SegmentRewrite;

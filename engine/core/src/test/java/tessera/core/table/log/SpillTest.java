@@ -1,21 +1,19 @@
 package tessera.core.table.log;
 
-import tessera.protocol.Shortage;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.util.Base64;
-import java.util.Comparator;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +25,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.api.Codec;
 import tessera.api.Lifetime;
@@ -41,6 +40,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.table.SavedChain;
 import tessera.core.table.partition.SavedBytes;
 import tessera.core.table.primitive.Merger;
+import tessera.protocol.Shortage;
 
 /**
  * A partition with little memory behaves as one with ample memory does, and so do its checkpoints.
