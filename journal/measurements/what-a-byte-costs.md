@@ -7,3 +7,5 @@ One machine has neither a link nor such a disk. Which parts of that are ours to 
 
 Eight DataNodes cannot show how unevenly a wide store is loaded. So a second cluster has 24 workers and 24 DataNodes. It asks whether fetching ahead ends the scan's waits, what the output's threads wait for,
 what a smaller young generation saves, and what a death in the merge costs.
+
+A third has half of the target's width, and its faults. It asks what each of those costs once repairs run beside the remaining tasks, which 24 workers cannot show, since a tenth of them is only two.
