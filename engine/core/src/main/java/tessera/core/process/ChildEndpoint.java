@@ -1,5 +1,6 @@
 package tessera.core.process;
 
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import tessera.core.spi.ParentChannel;
 import tessera.core.task.Ticks;
@@ -11,6 +12,9 @@ import tessera.protocol.spi.Scheduler;
  * loop.
  */
 public final class ChildEndpoint {
+  /** A job's last timers lead to all of its tables. */
+  private static final Duration UNTIL_GARBAGE = Duration.ofSeconds(1);
+
   private static final int ALIVE_TICKS = 4;
 
   /** What the process does for a job. */
@@ -90,7 +94,7 @@ public final class ChildEndpoint {
     boolean clean = !leaks && (!reset.checkThreads() || !parent.hasForeignThreads());
     send(new PipeMessage.ResetDone(reset.serial(), clean));
     if (clean && hadJob) {
-      scheduler.releaseMemory(0);
+      scheduler.schedule(UNTIL_GARBAGE, () -> scheduler.releaseMemory(0));
     }
   }
 }
