@@ -13,6 +13,8 @@ import io.grpc.StatusException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -86,18 +88,24 @@ public final class Load {
   private void fill(long count) throws InterruptedException {
     long start = System.nanoTime();
     Latencies stalls = new Latencies();
+    // After a stall of a minute, those that were under way fail. They are sent once more.
+    Queue<String> failed = new ArrayBlockingQueue<>(2 * STREAMS * WINDOW);
     inParallel(
         STREAMS,
         first -> {
-          try (Stream stream = new Stream(connect(), WINDOW, _ -> stalls.noteAnswer())) {
+          try (Stream stream =
+              new Stream(connect(), WINDOW, _ -> stalls.noteAnswer(), failed::add)) {
             for (long at = first; at < count; at += STREAMS) {
               stream.put(web.discovered(stored + at));
             }
           }
         });
+    try (Stream stream = new Stream(connect(), WINDOW, _ -> stalls.noteAnswer())) {
+      failed.forEach(id -> stream.put(web.discovered(Long.parseLong(id))));
+    }
     System.out.printf(
-        "filled at %,.0f URLs/s, longest stall %d ms; %s%n",
-        count / since(start), stalls.stallMillis(), checked(count));
+        "filled at %,.0f URLs/s, longest stall %d ms, %d sent again; %s%n",
+        count / since(start), stalls.stallMillis(), failed.size(), checked(count));
   }
 
   /**

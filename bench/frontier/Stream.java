@@ -6,14 +6,29 @@ import io.grpc.stub.StreamObserver;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
-/** A stream of puts, with a bound on those unacknowledged. Any failure ends the benchmark. */
+/**
+ * A stream of puts, with a bound on those unacknowledged. A failure ends the benchmark, unless it
+ * has a taker.
+ */
 final class Stream implements StreamObserver<AckMessage>, AutoCloseable {
   private final int window;
   private final Semaphore room;
   private final Consumer<String> acknowledged;
+  private final Consumer<String> failed;
   private final StreamObserver<URLItem> items;
 
   Stream(Channel channel, int window, Consumer<String> acknowledged) {
+    this(
+        channel,
+        window,
+        acknowledged,
+        id -> {
+          throw new IllegalStateException("not saved: " + id);
+        });
+  }
+
+  Stream(Channel channel, int window, Consumer<String> acknowledged, Consumer<String> failed) {
+    this.failed = failed;
     this.window = window;
     this.acknowledged = acknowledged;
     room = new Semaphore(window);
@@ -27,10 +42,7 @@ final class Stream implements StreamObserver<AckMessage>, AutoCloseable {
 
   @Override
   public void onNext(AckMessage ack) {
-    if (ack.getStatus() != AckMessage.Status.OK) {
-      throw new IllegalStateException("not saved: " + ack);
-    }
-    acknowledged.accept(ack.getID());
+    (ack.getStatus() == AckMessage.Status.OK ? acknowledged : failed).accept(ack.getID());
     room.release();
   }
 

@@ -1,8 +1,12 @@
 package tessera.core.checkpoint;
 
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import tessera.core.store.Manifest;
 import tessera.core.store.SavedFileReader;
@@ -14,6 +18,8 @@ import tessera.core.task.Scope;
 record OpenedSegment(
     Scope scope, SavedFileReader reader, Manifest.SavedFile file, Manifest.Segment segment)
     implements SavedBytes {
+  private static final int MAX_READERS = 16;
+
   @Override
   public long length() {
     return segment.bytes();
@@ -37,6 +43,27 @@ record OpenedSegment(
   @Override
   public byte[] read(long at, int length, Predicate<byte[]> isIntact) {
     return tryRead(at, length, isIntact).orElseGet(this::fail);
+  }
+
+  /** What a read throws ends the epoch, and with that the caller's wait. */
+  @Override
+  public void overlap(int count, IntConsumer read) {
+    AtomicInteger next = new AtomicInteger();
+    List<CompletableFuture<Boolean>> readers = new ArrayList<>();
+    while (readers.size() < Math.min(count, MAX_READERS)) {
+      CompletableFuture<Boolean> done = new CompletableFuture<>();
+      readers.add(done);
+      scope.start(
+          "read",
+          () -> {
+            for (int item; (item = next.getAndIncrement()) < count; ) {
+              scope.checkAborted();
+              read.accept(item);
+            }
+            done.complete(true);
+          });
+    }
+    readers.forEach(scope::await);
   }
 
   /** It throws nothing until the epoch has ended, so that no kernel can catch it and go on. */

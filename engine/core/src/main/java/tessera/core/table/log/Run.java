@@ -5,6 +5,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +86,13 @@ final class Run {
 
   boolean readsInPlace() {
     return uncopiedPieces.get() > 0;
+  }
+
+  /** One of the segments that it was opened from, while it reads some in place. */
+  Optional<SavedBytes> source() {
+    return readsInPlace()
+        ? pieces.stream().map(piece -> piece.saved).filter(Objects::nonNull).findFirst()
+        : Optional.empty();
   }
 
   /** Writes blocks of the next piece. No piece may be being copied meanwhile. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import tessera.protocol.WireException;
 
@@ -155,15 +156,13 @@ final class Runs {
         wanted.add(key);
       }
     }
-    // Reading an opened piece waits for another worker, which only a task may.
-    if (wanted.size() < 2 || readsInPlace()) {
+    if (wanted.size() < 2) {
       return;
     } else if (fetched.bytes() > memory.shareBytes() / 2) {
       fetched.clear();
     }
     wanted.sort(Arrays::compareUnsigned);
-    memory.overlap(
-        Math.ceilDiv(wanted.size(), KEYS_PER_READER),
+    IntConsumer read =
         item -> {
           Lookup lookup = new Lookup(/* keeps= */ true);
           int end = Math.min(wanted.size(), (item + 1) * KEYS_PER_READER);
@@ -173,7 +172,13 @@ final class Runs {
               var _ = lookup.find(wanted.get(at), 0, wanted.get(at).length);
             }
           }
-        });
+        };
+    int items = Math.ceilDiv(wanted.size(), KEYS_PER_READER);
+    // Reading an opened piece waits for another worker, which only a task may.
+    complete.stream()
+        .flatMap(run -> run.source().stream())
+        .findFirst()
+        .ifPresentOrElse(saved -> saved.overlap(items, read), () -> memory.overlap(items, read));
   }
 
   private boolean mayHave(byte[] key) {

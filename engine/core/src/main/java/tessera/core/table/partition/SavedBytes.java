@@ -1,7 +1,9 @@
 package tessera.core.table.partition;
 
 import java.util.Optional;
+import java.util.function.IntConsumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * A segment of the checkpoint that an epoch has restored, read in place from whichever holder has
@@ -18,4 +20,9 @@ public interface SavedBytes {
 
   /** The same. If there is no such holder the epoch fails, and the next restores every byte. */
   byte[] read(long at, int length, Predicate<byte[]> isIntact);
+
+  /** Runs work that may read this or other segments on several tasks, so that its waits overlap. */
+  default void overlap(int count, IntConsumer read) {
+    IntStream.range(0, count).forEach(read);
+  }
 }
