@@ -175,7 +175,7 @@ final class NamedRows {
             Stream.of(names.stage(), names.numbering.buckets(), rows.stage())
                 .map(stages::speeds)
                 .toList();
-        return new Scanned(List.of(rows), new byte[0], counts, Shares.recent(speeds));
+        return new Scanned(List.of(rows), new byte[0], counts, Shares.mean(speeds));
       }
       Scanned old = renumbered(stages).scan(stages);
       return new Scanned(withTranslated(old.rows()), old.recorded(), counts, old.speeds());

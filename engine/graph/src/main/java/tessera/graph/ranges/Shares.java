@@ -26,20 +26,16 @@ public final class Shares {
   private Shares() {}
 
   /**
-   * The geometric mean of the speeds in the last two of some stages that were timed. A shared host
-   * is slow for minutes at a time, so later stages foretell more, but one short stage is noisy.
+   * The geometric mean of the speeds in those of some stages that were timed. A shared host is slow
+   * for minutes at a time, so a long stage is soon out of date, and a short one is noisy.
    */
-  public static double[] recent(List<double[]> byStage) {
-    List<double[]> last =
-        byStage.reversed().stream()
-            .filter(speeds -> Arrays.stream(speeds).anyMatch(each -> each != 1))
-            .limit(2)
-            .toList();
-    if (last.size() < 2) {
-      return last.isEmpty() ? byStage.getLast() : last.getFirst();
-    }
-    return IntStream.range(0, last.getFirst().length)
-        .mapToDouble(worker -> Math.sqrt(last.getFirst()[worker] * last.getLast()[worker]))
+  public static double[] mean(List<double[]> byStage) {
+    long timed =
+        byStage.stream().filter(all -> Arrays.stream(all).anyMatch(each -> each != 1)).count();
+    return IntStream.range(0, byStage.getFirst().length)
+        .mapToDouble(
+            worker -> byStage.stream().mapToDouble(all -> all[worker]).reduce(1, (a, b) -> a * b))
+        .map(product -> Math.pow(product, 1.0 / Math.max(1, timed)))
         .toArray();
   }
 

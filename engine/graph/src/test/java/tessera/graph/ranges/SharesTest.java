@@ -1,6 +1,7 @@
 package tessera.graph.ranges;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.Collections;
 import java.util.List;
@@ -21,15 +22,16 @@ class SharesTest {
   }
 
   @Test
-  void speedIsThatOfTheLastTwoStagesThatWereTimed() {
+  void speedIsTheMeanOfTheStagesThatWereTimed() {
     double[] untimed = {1, 1, 1};
     double[] first = {0.3, 1, 1};
     double[] second = {1, 1, 0.8};
-    double[] third = {1, 0.25, 0.8};
+    double[] third = {0.09, 0.125, 1.25};
 
-    assertThat(Shares.recent(List.of(first, second, third))).containsExactly(1, 0.5, 0.8);
-    assertThat(Shares.recent(List.of(first, untimed, untimed))).containsExactly(first);
-    assertThat(Shares.recent(List.of(untimed, untimed))).containsExactly(untimed);
+    assertThat(Shares.mean(List.of(first, second, third)))
+        .containsExactly(new double[] {0.3, 0.5, 1}, within(1e-9));
+    assertThat(Shares.mean(List.of(first, untimed, untimed))).containsExactly(first);
+    assertThat(Shares.mean(List.of(untimed, untimed))).containsExactly(untimed);
   }
 
   @Test
