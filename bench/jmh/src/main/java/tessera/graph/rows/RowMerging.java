@@ -52,7 +52,9 @@ public class RowMerging {
   private final TaskThread thread =
       (TaskThread)
           Proxy.newProxyInstance(
-              TaskThread.class.getClassLoader(), new Class<?>[] {TaskThread.class}, (_, _, _) -> null);
+              TaskThread.class.getClassLoader(),
+              new Class<?>[] {TaskThread.class},
+              (_, _, _) -> null);
 
   /** Sites of uneven sizes, whose pages share a menu, and were fetched in visits of a few pages. */
   @Setup
@@ -67,14 +69,20 @@ public class RowMerging {
       int[] visits = random.ints(Math.ceilDiv(pages, PAGES_PER_VISIT), 0, runs).toArray();
       for (int page = 0; page < pages; page++) {
         for (int edge = page == 0 ? 0 : degree * 11 / 20; edge < degree; edge++) {
-          row.targets[edge] = random.nextInt(5) == 0 ? random.nextLong(IDS) : site + random.nextInt(5 * pages);
+          row.targets[edge] =
+              random.nextInt(5) == 0 ? random.nextLong(IDS) : site + random.nextInt(5 * pages);
         }
         pieces.get(visits[random.nextInt(visits.length)]).addRow(site + 5L * page, row, 0, degree);
       }
     }
     LocalFile file = new LocalFiles(Storage.localDisk(Path.of("."))).create(Long.MAX_VALUE);
     for (RowBatch piece : pieces) {
-      piece.cut(0, piece.rows, BLOCK_SIZE, row, block -> blocks.add(StoredBlock.write(block, 0, codec, file)));
+      piece.cut(
+          0,
+          piece.rows,
+          BLOCK_SIZE,
+          row,
+          block -> blocks.add(StoredBlock.write(block, 0, codec, file)));
     }
     blocks.sort(RowMerge.ORDER);
   }

@@ -10,8 +10,11 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -35,6 +38,11 @@ import tessera.protocol.Wire;
  * <p>A thief asks its victims how many tasks each has left, and takes one from the victim with the
  * most. A worker runs its tasks from the middle outwards, and a thief takes from the end nearest to
  * its own, so each worker's tasks stay adjacent. Only the victim removes a task from its backlog.
+ *
+ * <p>Near the end of a stage of long tasks, a worker steals <em>early</em>, before its own, from a
+ * victim that would end later than it even then. A slow worker thus sends the input of stolen tasks
+ * while others still have work, and begins none at the last moment. See
+ * journal/decisions/from-the-merge-to-the-rounds.md.
  *
  * <p>A task is claimed, stolen or backed up only by a worker that knows where all its inputs are.
  * The earliest stage goes first, since later ones may wait for it.
@@ -69,6 +77,9 @@ final class Backlog {
 
   /** A shorter delay shows mostly how soon a JVM was warm. */
   private static final long MIN_OVERDUE_NANOS = 1_000_000_000;
+
+  /** Before each thread has so few tasks left, their pace says little about the end. */
+  private static final int EARLY_WAVES = 3;
 
   // A step ends a pause later, so the pause is a fraction of the time that the worker has watched.
   private static final int PAUSES_PER_WAIT = 8;
@@ -128,10 +139,11 @@ final class Backlog {
 
   /**
    * @param count how many tasks are unclaimed, or are running and might yet need a backup
+   * @param nanos until the unclaimed ones would end
    * @param offers whether one can be taken now
    */
-  private record Reply(int count, boolean offers, Optional<Entry> taken) {
-    static final Reply NOTHING = new Reply(0, false, Optional.empty());
+  private record Reply(int count, long nanos, boolean offers, Optional<Entry> taken) {
+    static final Reply NOTHING = new Reply(0, 0, false, Optional.empty());
   }
 
   /** A task that this worker is running. */
@@ -177,6 +189,12 @@ final class Backlog {
   private final List<Boolean> warm;
   private LongSupplier clock = () -> 0;
   private int stolen;
+
+  /** The most tasks that have run here at once. */
+  private int width = 1;
+
+  /** By victim, the latest request that only asked how far it is. */
+  private final Map<Integer, CompletableFuture<byte[]>> polls = new ConcurrentSkipListMap<>();
 
   /** By part, the tasks of which the victims were found to have none left. */
   private volatile List<Boolean> exhausted = List.of();
@@ -225,8 +243,15 @@ final class Backlog {
    * @param whole by part, whether any of its tasks could run here
    */
   Optional<Run> claim(Predicate<Entry> ready, List<Boolean> whole, TaskThread thread) {
-    Optional<Run> own = claimOwn(entry -> whole.get(entry.part) || ready.test(entry), thread);
-    return own.isPresent() || isSlow() ? own : steal(whole, thread);
+    Optional<Run> next =
+        stealEarly(whole, thread)
+            .or(() -> claimOwn(entry -> whole.get(entry.part) || ready.test(entry), thread));
+    if (next.isPresent()) {
+      return next;
+    }
+    // No request may reach a worker that has gone on to the next step.
+    List.copyOf(polls.values()).forEach(thread::await);
+    return isSlow() ? Optional.empty() : steal(whole, thread);
   }
 
   /** See {@link Task#foresee}. */
@@ -323,10 +348,11 @@ final class Backlog {
   }
 
   synchronized byte[] answer(Request.Steal request) {
+    long nanos = unclaimedNanos();
     Optional<Unclaimed> nearest =
         unclaimed.stream()
             .filter(each -> Arrays.binarySearch(each.thieves, request.thief()) >= 0)
-            .filter(each -> request.ready().get(each.entry.part))
+            .filter(each -> request.ready().get(each.entry.part) && nanos >= request.leastNanos())
             .min(
                 Comparator.comparingInt((Unclaimed each) -> each.entry.part)
                     .thenComparingInt(each -> Math.abs(each.entry.task - request.nearTask())));
@@ -334,7 +360,7 @@ final class Backlog {
     int count = unclaimed.size();
     Optional<Unclaimed> taken = nearest.filter(_ -> request.take());
     stolen += taken.filter(unclaimed::remove).isPresent() ? 1 : 0;
-    return encode(new Reply(count, nearest.isPresent(), taken.map(Unclaimed::entry)));
+    return encode(new Reply(count, nanos, nearest.isPresent(), taken.map(Unclaimed::entry)));
   }
 
   synchronized byte[] answer(Request.BackUp request) {
@@ -346,7 +372,7 @@ final class Backlog {
     Optional<Run> overdue = alone.stream().filter(run -> isOverdue(run, request)).findFirst();
     Optional<Run> taken = overdue.filter(_ -> request.take());
     taken.ifPresent(run -> run.twin = request.helper());
-    return encode(new Reply(alone.size(), overdue.isPresent(), taken.map(run -> run.entry)));
+    return encode(new Reply(alone.size(), 0, overdue.isPresent(), taken.map(run -> run.entry)));
   }
 
   synchronized byte[] answer(Request.Cancel request) {
@@ -396,14 +422,90 @@ final class Backlog {
     Run run = new Run(entry, thread.nowNanos(), twin);
     run.cancelled = isCancelled(entry);
     running.add(run);
+    width = Math.max(width, running.size());
     return run;
   }
 
-  private Optional<Run> steal(List<Boolean> whole, TaskThread thread) {
+  private Request stealRequest(boolean take, List<Boolean> whole, long leastNanos) {
     int near = share.tasks.isEmpty() ? 0 : share.tasks.getFirst().entry.task;
+    return new Request.Steal(worker, take, near, whole, leastNanos);
+  }
+
+  /** It goes by the answers to earlier polls, since a slow victim is also slow to answer. */
+  private Optional<Run> stealEarly(List<Boolean> whole, TaskThread thread) {
+    OptionalLong leastNanos = nanosWithOneMore();
+    if (leastNanos.isEmpty() || isSlow()) {
+      return Optional.empty();
+    }
+    int best = Stages.NOBODY;
+    long latest = leastNanos.getAsLong();
+    byte[] poll = stealRequest(false, whole, 0).encode();
+    for (int victim : share.victims) {
+      CompletableFuture<byte[]> last = polls.get(victim);
+      CompletableFuture<byte[]> next = new CompletableFuture<>();
+      if (last == null
+          ? polls.putIfAbsent(victim, next) == null
+          : last.isDone() && polls.replace(victim, last, next)) {
+        thread.ask(victim, poll).thenAccept(next::complete);
+        Reply reply = last == null ? Reply.NOTHING : decode(last.join());
+        if (reply.offers && reply.nanos > latest) {
+          best = victim;
+          latest = reply.nanos;
+        }
+      }
+    }
+    return best == Stages.NOBODY
+        ? Optional.empty()
+        : ask(best, stealRequest(true, whole, leastNanos.getAsLong()), thread)
+            .taken
+            .map(entry -> start(entry, Stages.NOBODY, thread));
+  }
+
+  /** Until its tasks would end if it stole one more. Empty unless it is time to steal early. */
+  private synchronized OptionalLong nanosWithOneMore() {
+    if (paces.size() > 1
+        || unclaimed.isEmpty()
+        || unclaimed.size() > EARLY_WAVES * width
+        || paces.getFirst().cost == 0) {
+      return OptionalLong.empty();
+    }
+    long taskNanos = nanosOfNextTask();
+    return taskNanos < MIN_OVERDUE_NANOS
+        ? OptionalLong.empty()
+        : OptionalLong.of(unclaimedNanos() + taskNanos);
+  }
+
+  /** Until the last of the unclaimed tasks would end. */
+  private long unclaimedNanos() {
+    if (unclaimed.isEmpty()) {
+      return 0;
+    }
+    long taskNanos = nanosOfNextTask();
+    long ofRunning =
+        running.stream()
+            .mapToLong(run -> Math.max(0, run.startNanos + taskNanos - clock.getAsLong()))
+            .sum();
+    return (ofRunning + taskNanos * unclaimed.size()) / width + taskNanos;
+  }
+
+  /** Tasks that have yet to end show a worker that is slow from the start, or has become so. */
+  private long nanosOfNextTask() {
+    Entry next = unclaimed.getFirst().entry;
+    Pace pace = paces.get(next.part);
+    double nanos = (double) pace.nanos;
+    double cost = (double) pace.cost;
+    for (Run run : running) {
+      nanos += (double) (clock.getAsLong() - run.startNanos);
+      cost += (double) run.entry.cost;
+    }
+    return (long)
+        (Math.max(paces().get(next.part), nanos / Math.max(1, cost)) * (double) next.cost);
+  }
+
+  private Optional<Run> steal(List<Boolean> whole, TaskThread thread) {
+
     while (!exhausted.equals(whole)) {
-      List<Reply> replies =
-          askAll(share.victims, new Request.Steal(worker, false, near, whole), thread);
+      List<Reply> replies = askAll(share.victims, stealRequest(false, whole, 0), thread);
       Optional<Integer> best =
           IntStream.range(0, replies.size())
               .filter(i -> replies.get(i).offers)
@@ -415,8 +517,7 @@ final class Backlog {
       }
       // Another thief may have been quicker.
       Optional<Entry> taken =
-          ask(share.victims[best.get()], new Request.Steal(worker, true, near, whole), thread)
-              .taken;
+          ask(share.victims[best.get()], stealRequest(true, whole, 0), thread).taken;
       if (taken.isPresent()) {
         return Optional.of(start(taken.get(), Stages.NOBODY, thread));
       }
@@ -436,13 +537,17 @@ final class Backlog {
     return askAll(new int[] {other}, request, thread).getFirst();
   }
 
-  /** An empty answer offers nothing. */
   private static List<Reply> askAll(int[] others, Request request, TaskThread thread) {
     byte[] encoded = request.encode();
     return Arrays.stream(others).mapToObj(other -> thread.ask(other, encoded)).toList().stream()
         .map(thread::await)
-        .map(bytes -> bytes.length == 0 ? Reply.NOTHING : Wire.decode(Reply.class, bytes))
+        .map(Backlog::decode)
         .toList();
+  }
+
+  /** An empty answer offers nothing. */
+  private static Reply decode(byte[] bytes) {
+    return bytes.length == 0 ? Reply.NOTHING : Wire.decode(Reply.class, bytes);
   }
 
   private static byte[] encode(Reply reply) {

@@ -44,8 +44,10 @@ sealed interface Request {
    * Give the thief the unclaimed task nearest to this one, or only say how many there are.
    *
    * @param ready for each stage of the step, whether the thief can run its tasks
+   * @param leastNanos offer none unless your unclaimed tasks would take so long to end
    */
-  record Steal(int thief, boolean take, int nearTask, List<Boolean> ready) implements Request {}
+  record Steal(int thief, boolean take, int nearTask, List<Boolean> ready, long leastNanos)
+      implements Request {}
 
   /**
    * Let the helper run a task that is overdue here, or only say whether there is one.
