@@ -1,6 +1,6 @@
 # Rows travel in large pieces
 
-Date: 2027-01-10. Status: standing.
+Date: 2027-01-10. Status: standing. [From the merge to the rounds](from-the-merge-to-the-rounds.md) has since changed how long rows are merged, and when they are fetched.
 
 **The problem.** At the target (140B links, 128 workers of 4 cores, 17,000 files, 2,048 partitions), 8e82dd9b took 146 s from the end of the merge of names to the first round, in a single run.
 Numbering rows took 27 s, building partitions 88, and layout and keys 31. The tasks of the first two took 34 s. Each worker fetched 2.0 GiB in 690,000 blocks, for 1.4 GiB of rows. The code shows three causes.

@@ -1,6 +1,6 @@
 # Shares by speed, again
 
-Date: 2027-01-05. Status: standing.
+Date: 2027-01-05. Status: standing. For text ids the speed is now [that of three stages](from-the-merge-to-the-rounds.md#which-speed-foretells-the-most).
 
 **The problem.** With even shares, the mean worker of 100 one-core VMs was idle for a third of the load and half of a round. Shares by speed had been
 [removed](../measurements/main-job-on-vms.md#shares-by-speed-on-16-vms) on evidence from 16 VMs. This time the rig kept every worker's samples (`NAME.usage.json`), for 40B `web` links from zstd.
