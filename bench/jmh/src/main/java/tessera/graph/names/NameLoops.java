@@ -44,6 +44,10 @@ public class NameLoops {
   private final List<FrontCoder> runs = Stream.generate(FrontCoder::new).limit(RUNS).toList();
   private final NameTable table = new NameTable(1 << 28);
   private final KeySorter sorter = new KeySorter();
+  private final NameSorter nameSorter = new NameSorter(1 << 24);
+  private final List<RunCoder.Keys> blocks = new ArrayList<>();
+  private final Packer packer = new Packer();
+  private RunCoder coder = new RunCoder(packer, Vocabulary.NONE);
   private final LongList keys = new LongList();
   private byte[] distinct = {};
   private int count;
@@ -87,6 +91,9 @@ public class NameLoops {
                   ShortStrings.shared(last.array(), 0, distinct, start, common));
           last.set(distinct, start, end);
         });
+    List<byte[]> entries = runs.stream().map(run -> run.bytes.toArray()).toList();
+    coder = new RunCoder(packer, RunCoder.learn(entries));
+    entries.forEach(block -> blocks.add(RunCoder.Keys.of(block)));
     runs.forEach(run -> run.bytes.truncate(run.bytes.reserve(ByteString.PADDING)));
   }
 
@@ -101,6 +108,23 @@ public class NameLoops {
   @Benchmark
   public void sort(Blackhole sorted) {
     sort((start, _, _) -> sorted.consume(start));
+  }
+
+  /** Sorting names overwrites them, so this includes {@link #deduplicate}. */
+  @Benchmark
+  public void sortBySites(Blackhole sorted) {
+    deduplicate();
+    nameSorter.sortNames(table, 1, (start, _, _) -> sorted.consume(start));
+  }
+
+  @Benchmark
+  public byte[] packAndUnpack() {
+    byte[] entries = new byte[1 << 16];
+    for (RunCoder.Keys block : blocks) {
+      byte[] packed = coder.pack(block).toArray();
+      coder.unpack(packed, packed.length, (int) coder.tag(), entries);
+    }
+    return entries;
   }
 
   @Benchmark

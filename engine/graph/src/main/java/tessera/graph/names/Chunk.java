@@ -27,6 +27,10 @@ final class Chunk {
   /** So much of a chunk is the text of its names, if those are usual URLs. */
   private static final int SIXTEENTHS_OF_NAMES = 9;
 
+  private static final int PREFETCHED_ROWS = 64;
+  private static final int LINES_OF_ROW = 5;
+  private static final int INTS_PER_LINE = 16;
+
   static final int ROW_BLOCK_SIZE = 1 << 14;
 
   private final NameTable names;
@@ -43,6 +47,13 @@ final class Chunk {
 
   /** By its number, each name's position among the sorted keys. */
   private int[] positions = {};
+
+  /** The inverse. */
+  private int[] sorted = {};
+
+  /** Keeps the loads that warm the cache from being optimised away. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   // For one batch of edges: the names to look up, and their numbers. Each row is its source and
   // then the targets that are not known to be repeats.
@@ -107,6 +118,7 @@ final class Chunk {
     byte[] text = names.text();
     if (positions.length < names.size()) {
       positions = new int[names.size() + names.size() / 8];
+      sorted = new int[positions.length];
     }
     var numbering =
         new KeySorter.Visitor() {
@@ -114,7 +126,7 @@ final class Chunk {
 
           @Override
           public void visit(int start, int end, int shared) {
-            positions[NameTable.numberAt(text, end)] = position++;
+            sorted[position++] = NameTable.numberAt(text, end);
             run.visit(start, end, shared);
           }
         };
@@ -122,6 +134,14 @@ final class Chunk {
       sorter.sortKeys(names, seed, numbering);
     } else {
       sorter.sortNames(names, seed, numbering);
+    }
+    writePositions();
+  }
+
+  /** In a loop of its own, so that the cache misses overlap. */
+  private void writePositions() {
+    for (int position = 0, count = names.size(); position < count; position++) {
+      positions[sorted[position]] = position;
     }
   }
 
@@ -137,7 +157,11 @@ final class Chunk {
     int[] order = orderOfRows();
     RowBatch block = new RowBatch(weighted);
     block.reserve(Math.min(rows, ROW_BLOCK_SIZE), Math.min(starts[rows], ROW_BLOCK_SIZE));
-    for (int row : order) {
+    for (int place = 0; place < rows; place++) {
+      if (place % PREFETCHED_ROWS == 0) {
+        prefetch(order, place, Math.min(rows, place + PREFETCHED_ROWS));
+      }
+      int row = order[place];
       int edge = starts[row];
       do {
         if (block.size() + 1 >= ROW_BLOCK_SIZE) {
@@ -238,8 +262,8 @@ final class Chunk {
       sources = Arrays.copyOf(sources, 2 * rows + more);
       starts = Arrays.copyOf(starts, sources.length + 1);
     }
-    if (targets.length < starts[rows] + more) {
-      targets = Arrays.copyOf(targets, 2 * starts[rows] + more);
+    if (targets.length <= starts[rows] + more) {
+      targets = Arrays.copyOf(targets, 2 * starts[rows] + more + 1);
       weights = Arrays.copyOf(weights, weighted ? targets.length : 0);
     }
   }
@@ -248,6 +272,19 @@ final class Chunk {
     for (int i = 0; i < count; i++) {
       numbers[i] = positions[numbers[i]];
     }
+  }
+
+  /** Rows are taken out of their order. This reaches every cache line of a usual one. */
+  private void prefetch(int[] order, int from, int to) {
+    int sum = 0;
+    for (int place = from; place < to; place++) {
+      int row = order[place];
+      sum += sources[row];
+      for (int line = 0; line < LINES_OF_ROW; line++) {
+        sum += targets[Math.min(starts[row] + INTS_PER_LINE * line, starts[row + 1])];
+      }
+    }
+    touched = sum;
   }
 
   /** A counting sort, for which the positions' array is free by now. */

@@ -15,6 +15,8 @@ final class NameSorter {
   /** The sites of so many names are looked up together. */
   private static final int BATCH = 1024;
 
+  private static final int USUAL_NAME_BYTES = 96;
+
   /** A longer site makes no streak. */
   private static final int STREAK_WORDS = 5;
 
@@ -48,6 +50,10 @@ final class NameSorter {
   private Head streak = new Head();
 
   private Head other = new Head();
+
+  /** Keeps the loads that warm the cache from being optimised away. */
+  @SuppressWarnings("UnusedVariable")
+  private int touched;
 
   /** How the names of one site begin, and how their keys do. */
   private static final class Head {
@@ -128,6 +134,7 @@ final class NameSorter {
     sites.clear(seed);
     streak = new Head();
     for (int first = 0, start = NameTable.firstStart(); first < count; first += BATCH) {
+      prefetch(text, start);
       start = makeKeys(text, start, first, Math.min(count, first + BATCH));
     }
     countNames(count);
@@ -154,6 +161,16 @@ final class NameSorter {
     sorter.begin(text, count);
     distribute(count);
     sorter.sortGroups(ends, depths, seed, visitor);
+  }
+
+  /** Each name's length says where the next is, so their own cache misses would not overlap. */
+  private void prefetch(byte[] text, int start) {
+    int sum = 0;
+    int end = Math.min(text.length, start + BATCH * USUAL_NAME_BYTES);
+    for (int at = start; at < end; at += ByteString.PADDING) {
+      sum += text[at];
+    }
+    touched = sum;
   }
 
   /** For the names from one number to another. Returns where the next starts. */
