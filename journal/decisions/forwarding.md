@@ -1,6 +1,6 @@
 # Names travel during the scan
 
-Date: 2027-01-10. Status: standing.
+Date: 2027-01-10. Status: standing. Runs have since got [another coding, and the merge a radix heap](coding-of-runs.md).
 
 ## The problem
 
