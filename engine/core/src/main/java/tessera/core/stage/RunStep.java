@@ -39,20 +39,20 @@ final class RunStep implements Step {
   /** So many of the threads that have run out of tasks go on to back up other workers'. */
   private static final int MAX_WATCHERS = 4;
 
-  private final List<Command.Part> parts;
+  final List<Command.Part> parts;
   private final int summaryBytes;
   private final Works works;
-  private final Backlog backlog;
-  private final LiveTasks liveTasks;
-  private final Results results;
+  final Backlog backlog;
+  final LiveTasks liveTasks;
+  final Results results;
   private final Optional<ResultStore> store;
-  private final Optional<ResultStore.Downloads> downloads;
+  final Optional<ResultStore.Downloads> downloads;
   private final LocalFiles files;
   private final Placement placement;
-  private final Placement.Machine machine;
-  private final int worker;
-  private final Sources sources;
-  private final StepReads reads;
+  final Placement.Machine machine;
+  final int worker;
+  final Sources sources;
+  final StepReads reads;
   private final Optional<StageRunner.Sequel> sequel;
   private volatile boolean inSequel;
 
@@ -67,7 +67,7 @@ final class RunStep implements Step {
   /** Those of them that go to the store only once this worker's tasks no longer need the link. */
   private final Queue<Backlog.Entry> storedLast = new ConcurrentLinkedQueue<>();
 
-  private final StepCosts costs = new StepCosts();
+  final StepCosts costs = new StepCosts();
 
   /** For how long the threads have made awaited results, or waited for them. */
   private final AtomicLong delayNanos = new AtomicLong();
@@ -76,7 +76,7 @@ final class RunStep implements Step {
   private volatile LongSupplier clock = () -> 0;
 
   /** How many tasks may run at once. */
-  private int width = 1;
+  int width = 1;
 
   RunStep(
       Command.Run command,
@@ -217,6 +217,18 @@ final class RunStep implements Step {
         .distinct();
   }
 
+  /** A task has ended with these results. One that fetched much shows that the link is busy. */
+  void keep(Backlog.Entry entry, List<Holding> held, boolean fetchedMuch) {
+    made.addAll(held);
+    if (!(entry.origin() instanceof Backlog.Computed)) {
+      return;
+    } else if (fetchedMuch) {
+      storedLast.add(entry);
+    } else {
+      upload(entry);
+    }
+  }
+
   private void upload(Backlog.Entry entry) {
     Command.Part part = parts.get(entry.part());
     if (part.storing().isPresent()) {
@@ -253,7 +265,7 @@ final class RunStep implements Step {
         });
   }
 
-  private Optional<Inbox> inboxOf(Command.Source source) {
+  Optional<Inbox> inboxOf(Command.Source source) {
     return results.inbox(source.stage()).filter(_ -> source.digests().length > 0);
   }
 
@@ -316,7 +328,7 @@ final class RunStep implements Step {
     private void run(Backlog.Run run) throws IOException {
       turnTo(run.entry.part());
       reads.prefetch(run.entry, backlog, thread);
-      Running running = new Running(run, works.running(part), thread);
+      TaskRun running = new TaskRun(RunStep.this, run, works.running(part), thread);
       try {
         List<Holding> held = running.runUnlessCancelled();
         if (sources.add(newsOf(held, /* failed= */ false))) {
@@ -360,270 +372,6 @@ final class RunStep implements Step {
               .mapToObj(other -> thread.ask(other, request))
               .toList();
       thread.inBackground(() -> {}, () -> answers.forEach(thread::awaitDetached));
-    }
-  }
-
-  private final class Running implements TaskThread {
-    private final Backlog.Run run;
-    private final Backlog.Entry entry;
-    private final Command.Part part;
-    private final Work work;
-    private final TaskThread thread;
-    private final LiveTasks.Live live;
-    private final List<CompletableFuture<byte[]>> unanswered = new ArrayList<>();
-    private final List<Inbox.Loan> loans = new ArrayList<>();
-    private final long side;
-    private long writtenBytes;
-    private long fetchedBytes;
-    private @Nullable LocalFile temporary;
-    private @Nullable LocalFile sideFile;
-    private Result.@Nullable Writer sideOutput;
-
-    Running(Backlog.Run run, Work work, TaskThread thread) {
-      this.work = work;
-      this.run = run;
-      this.thread = thread;
-      entry = run.entry;
-      part = parts.get(entry.part());
-      side = Stage.identityOfSide(part.stage());
-      live = new LiveTasks.Live(part.stage(), entry);
-    }
-
-    /** Returns what it has made. */
-    List<Holding> runUnlessCancelled() throws IOException {
-      try {
-        return run();
-      } catch (Aborted aborted) {
-        if (!run.isCancelled()) {
-          throw aborted;
-        }
-        thread.checkAborted();
-        // No request may reach a worker that has gone on to the next step.
-        unanswered.forEach(thread::await);
-        return List.of();
-      }
-    }
-
-    private List<Holding> run() throws IOException {
-      thread.checkAborted();
-      checkAborted();
-      if (!liveTasks.awaitEarlier(live, this)
-          || results.find(part.stage(), entry.task()).isEmpty()) {
-        if (outlivesEpoch()) {
-          liveTasks.run(live, width, thread, this::make);
-        } else {
-          make();
-        }
-      }
-      Result result = results.get(part.stage(), entry.task());
-      List<Holding> held = new ArrayList<>();
-      held.add(Holding.of(part.stage(), entry.task(), worker, result));
-      results
-          .find(side, entry.task())
-          .ifPresent(own -> held.add(Holding.of(side, entry.task(), worker, own)));
-      made.addAll(held);
-      if (!(entry.origin() instanceof Backlog.Computed)) {
-        return held;
-      } else if (2 * fetchedBytes > result.bytes()) {
-        storedLast.add(entry);
-      } else {
-        upload(entry);
-      }
-      return held;
-    }
-
-    /** A pinned task may leave more than its result, and the next epoch may want it elsewhere. */
-    private boolean outlivesEpoch() {
-      return !entry.pinned();
-    }
-
-    private void make() throws IOException {
-      LocalFile file = results.takeFile(part.stage(), machine.heapBytes());
-
-      boolean finished = false;
-      try {
-        Result result =
-            switch (entry.origin()) {
-              case Backlog.Computed _ -> compute(file);
-              case Backlog.Copied(int holder) ->
-                  reads.transfer(this).copy(part.stage(), entry.task(), holder, file);
-              case Backlog.Stored(String prefix, StoreCommand.Name name) ->
-                  downloads
-                      .orElseThrow()
-                      .read(prefix, name, file, this)
-                      .orElseThrow(Sources.Unavailable::new);
-            };
-        results.put(part.stage(), entry.task(), result);
-        finished = true;
-        writtenBytes = result.bytes();
-        costs.finished(result, nowNanos());
-      } finally {
-        for (Inbox.Loan loan : loans) {
-          loan.end(finished);
-        }
-        reads.ahead.ended(entry.part(), entry.task());
-        results.giveBack(part.stage(), file);
-        Optional.ofNullable(sideFile).ifPresent(taken -> results.giveBack(side, taken));
-        Optional.ofNullable(temporary).ifPresent(LocalFile::close);
-      }
-    }
-
-    private Result compute(LocalFile file) throws IOException {
-      long startNanos = nowNanos();
-      Result.Writer output = new Result.Writer(entry.task(), file, results::hasFile);
-      byte[] summary = work.run(new View(output));
-      if (sideOutput != null) {
-        Result beside = sideOutput.finishBeside(output);
-        results.put(side, entry.task(), beside);
-        costs.written.add(beside.blocks());
-      }
-      return output.finish(summary, nowNanos() - startNanos);
-    }
-
-    @Override
-    public void sleep(Duration pause) {
-      thread.sleep(pause);
-    }
-
-    @Override
-    public void checkAborted() {
-      if (outlivesEpoch()) {
-        thread.checkFailed();
-        live.check(nowNanos());
-      } else {
-        thread.checkAborted();
-      }
-      if (run.isCancelled()) {
-        throw new Aborted();
-      }
-    }
-
-    @Override
-    public int index() {
-      return thread.index();
-    }
-
-    @Override
-    public ByteBuffer message(int to, int maxBytes) {
-      throw new UnsupportedOperationException("a task may run twice, so it sends no messages");
-    }
-
-    @Override
-    public void send() {
-      throw new IllegalStateException("no message was begun");
-    }
-
-    @Override
-    public CompletableFuture<byte[]> ask(int other, byte[] request) {
-      CompletableFuture<byte[]> answer = thread.ask(other, request);
-      unanswered.removeIf(CompletableFuture::isDone);
-      unanswered.add(answer);
-      return answer;
-    }
-
-    @Override
-    public <T> T await(CompletableFuture<T> answer) {
-      long startNanos = nowNanos();
-      T value = thread.await(answer);
-      costs.awaitedAnswer(nowNanos() - startNanos);
-      return value;
-    }
-
-    @Override
-    public long nowNanos() {
-      return thread.nowNanos();
-    }
-
-    private final class View implements Task {
-      private final Result.Writer output;
-
-      View(Result.Writer output) {
-        this.output = output;
-      }
-
-      @Override
-      public int index() {
-        return entry.task();
-      }
-
-      @Override
-      public byte[] argument() {
-        return entry.argument();
-      }
-
-      @Override
-      public byte[] shared() {
-        return parts.get(entry.part()).shared();
-      }
-
-      @Override
-      public Optional<byte[]> foresee() {
-        return backlog.foresee(entry.part());
-      }
-
-      @Override
-      public TaskThread thread() {
-        return Running.this;
-      }
-
-      @Override
-      public Result.Writer output() {
-        return output;
-      }
-
-      @Override
-      public Result.Writer sideOutput() {
-        if (sideOutput == null) {
-          sideFile = results.takeFile(side, machine.heapBytes());
-          sideOutput = new Result.Writer(entry.task(), sideFile, results::hasFile);
-        }
-        return sideOutput;
-      }
-
-      @Override
-      public List<Block> read(int input, int section, long first, long last) {
-        return gather(input, new Request.Keys(entry.part(), section, first, last));
-      }
-
-      @Override
-      public List<Block> select(int input, byte[] question) {
-        return gather(input, new Request.Question(entry.part(), question));
-      }
-
-      @Override
-      public List<Block> readCell(int input, int cell) {
-        Command.Source source = part.inputs().get(input);
-        BitSet wanted = sources.readBy(entry, input);
-        Optional<Inbox.Loan> loan = inboxOf(source).flatMap(inbox -> inbox.borrow(cell));
-        loan.ifPresent(loans::add);
-        List<Block> collected =
-            loan.map(each -> each.take(wanted, source.digests())).orElse(List.of());
-        costs.readHere.add(collected);
-        List<Block> blocks =
-            gather(input, new Request.OfCells(new Inbox.Cells(cell, cell + 1)), wanted);
-        blocks.addAll(Transfer.offDisk(collected, temporaryFile(), Running.this));
-        blocks.sort(Comparator.comparingInt(Block::task));
-        return blocks;
-      }
-
-      private List<Block> gather(int input, Request.Selection selection) {
-        return gather(input, selection, sources.readBy(entry, input));
-      }
-
-      private List<Block> gather(int input, Request.Selection selection, BitSet wanted) {
-        StepReads.Gathered gathered =
-            reads.gather(entry, input, selection, wanted, this::temporaryFile, Running.this);
-        fetchedBytes += gathered.fetchedBytes();
-        return gathered.blocks();
-      }
-
-      @Override
-      public LocalFile temporaryFile() {
-        if (temporary == null) {
-          temporary = reads.createTemporary();
-        }
-        return temporary;
-      }
     }
   }
 }
