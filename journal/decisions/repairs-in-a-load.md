@@ -27,7 +27,7 @@ Seconds at the target, estimated from its tasks' lengths. Noticing a silent deat
 
 | Change | What it gains by itself |
 |---|---|
-| **A scan of names is dealt in hashed order** if its files are on other machines. Its rows are scattered anyway. Numbers keep adjacent files, which lets sorted input stay where it is read | On 24 workers of 4 cores, a dead one's 128 files took 14.8 s on 92 threads, which is two tasks and a tail. That run's calm scan was no slower than the one before it. Not timed against the old dealing |
+| **A scan of names is dealt in hashed order** if its files are on other machines. Its rows are scattered anyway. Numbers keep adjacent files, which lets sorted input stay where it is read | On 24 workers of 4 cores, a dead one's 128 files took 14.8 s on 92 threads, which is two tasks and a tail. On 64, six dead workers' files and the rest of the scan took 20.2 s, with the cores 15% idle. A calm scan waited for data for 5% of its time. Not timed against the old dealing on the same machines |
 | **All that is missing runs in one step** (`Sources`). Whoever makes an awaited result tells all workers, once for each thread and stage. A task is claimed only when its inputs are there, so none holds a thread while it waits. Reading from the store is a task too | In the simulator, a death in the layout of text ids added 12 steps, and adds 7. With a store it was 13, and is 9 |
 | **The merge begins by filling its inbox.** The last sweep of the scan misses the last tasks of every worker, so each merge task used to ask every worker | Without it no cell could be merged during a repair. On 24 machines one worker's merge waited for 2,468 answers before; afterwards workers waited for 0 to 1,334, for the cells that they stole. Other changes came between those runs |
 | **One mechanism for spare copies,** below | Below |
@@ -38,7 +38,11 @@ At the end of the target's scan a worker holds more than its link carries in 24 
 
 If a stored result cannot be read, or an inbox has gone, the worker tells all to stop waiting. The step ends with what can be done, and the driver deals the rest again.
 
-DEATHS
+## On 64 machines
+
+One run of 10658680: 64 workers of 4 cores, 70B links, `--store`, and the target's faults. Eight workers died in the load, which took 293 s and counted 24 as lost. No calm run was made on those machines.
+The death at 180 s came 7 s into the merge. The next epoch was back at its tasks after 4.4 s, of which 2.5 went to a replacement's joining. The repair and the rest of the merge then were one step of 50.7 s, in which the cores were 8% idle.
+No death fell in a later stage of the load.
 
 ## Spare copies
 
@@ -57,7 +61,12 @@ From the fourth loss every step began by copying everything, runs that were merg
 `Spares` is deleted. The leader now asks for results to be copied as it asks for built partitions to be: in the background, so no step waits for it. Results that a later stage has replaced are left out.
 It begins with the third loss, once losses number a third of the workers, or the load has lost half of its time. The old rule's quarter took a copy to cost a tenth to a fifth of its task. Here copying cost about 5 s of a load of 13.
 
-SPARES
+| 44043f26 and 8e82dd9b in turn, beside another cluster | Loaded at | Ended at |
+|---|---|---|
+| 8e82dd9b | 44, 26, 28 | 62.9, 50.8, 48.5 |
+| 44043f26, which has other gains too | 29, 27, 23 | 41.3, 39.4, 34.8 |
+
+With 700M links and a kill every 5.4 s, 44043f26 ended after 100.4, 76.2 and 80.9 s. That was meant as `kill-T/10`, and is 1.4 to 1.9 T. But its T of 54 s was timed beside other work, and is too long.
 
 ## Not built
 
