@@ -1,6 +1,6 @@
 # Changes in place of totals
 
-Date: 2027-01-08. Status: standing.
+Date: 2027-01-08. Status: standing, but [predicted changes](predicted-changes.md) have replaced its choice of code and its last round.
 
 **The problem.** With 40B `crawl` links on 600 one-core machines, each sent 75 MB a round, and spent longer in the network and the kernel (0.95 s) than in the executor (0.82 s).
 Nine far totals in ten are those of one link, so their number cannot fall. Their bits can. [`Differences`](totals-as-differences.md) remembered only 11 bits of each total, so it never saved more than that.

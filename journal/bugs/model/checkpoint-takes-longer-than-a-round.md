@@ -25,3 +25,5 @@ So about four fifths is packing and sending, on processors that the next round a
 | The case's own job, on the same three cores | 0.64 | 0.46 |
 
 Even with the processors to itself, a checkpoint takes nearly two rounds. What is left is faster packing, or fewer copies. The first is work on speed, and the second gives up durability. With 40B links on 100 machines, a checkpoint [took 0.7 of a round](../../decisions/checkpoint-first.md).
+
+With the target's share on 24 VMs, one [takes two to three rounds, and adds about half of one](../../decisions/rounds-at-the-target.md#checkpoints). Its bytes alone need about a round of the link.
