@@ -50,4 +50,4 @@ On 128 real workers of one core, in one run, 110 of 2,048 parts were lent, and o
 - The parts in flight are lost with their epoch, one on each thread.
 - A run that has lost ends at its next write, and the pass waits for that. A commit that hangs in the store holds the pass up.
 - A slow worker that keeps its partitions also holds their names, and they must cross its link once, whoever writes them. Lending then saves its processor, and little of its link.
-- The health checks do not know of lending, and may still end an epoch during an output that would have ended sooner without that.
+- The health checks [now wait](path-of-a-recovery.md) while borrowers are at work.

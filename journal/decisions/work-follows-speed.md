@@ -68,7 +68,6 @@ In the simulator, two of 16 workers at a third of the speed from round 2 are res
 
 - A move still waits for a checkpoint, which the slow giver must write, and exchanges keys in its pause.
 - Without a store, all rows leave through the giver's link.
-- A worker that is named slow during the set-up of a move is still left out [without handing over](../bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains).
 - A leaver is not kept as a reserve. In a load it could go on serving its results until its grace ends, and send nothing ahead.
 - A reserve is not measured, but only tried again after a while.
 - Newcomers need an epoch to join before they can prepare, so in 30 rounds they seldom repay their two pauses.

@@ -16,6 +16,5 @@ Judging them from the move's start was considered: a worker that is named then i
 
 ## What remains
 
-- The lead itself holds. A worker that is named during a move's set-up is left out at once, and its partitions are made again: `MovesTest.workerThatIsStarvedDuringTheSetUpOfAMoveHandsItsPartitionsOver` (known-bug).
-  A set-up follows the rule of a recovery, which does not wait for a slow worker. No fix was tried, since a hand-over from one that is starved so badly may take longer than making its partitions again.
+- The lead itself held, and was fixed later. A worker that was named during a set-up was left out at once, and its partitions were made again. It now [hands them over](../../decisions/path-of-a-recovery.md) for as long as making them again would take, from 2 to 10 s: `MovesTest.workerThatIsStarvedDuringTheSetUpOfAMoveHandsItsPartitionsOver`.
 - The 20 s are too long for a notice. With a grace of 25 s and a bystander starved a hundredfold, the leaver went before the move, and the job recovered as from any death.
