@@ -21,7 +21,7 @@ Reading the code against that gave these causes.
 
 1. **Survivors idled for 9 s, and then restored for 2.** One thread made 1.5 GB of arrays, and a page that is touched first costs 2 s a GB on those VMs.
 2. **The move was hardly prepared.** Its notice came 6 s before the load ended. A load only fetches, and leaves out what is in the store. Nobody asked again when the load had ended.
-3. **Every step exchanged a count between every pair of workers,** 16,000 messages, though only two of the twelve send anything. The first also waited for every newcomer's handshakes.
+3. **Every step exchanged a count between every pair of workers,** 16,000 messages, though only two of eleven send anything. The first also waited for every newcomer's handshakes.
 4. **A recovery took in a replacement that was two seconds old.** The target's replacements come just as its next worker dies. One gets no partition, but all waited for it to join, and to read from the store with cold code.
 5. **An epoch that took newcomers in reset the price of leaving a worker out,** from 50 s to 2. A disk that stalled for a few seconds then lost the job its worker's results.
 
@@ -30,7 +30,7 @@ Reading the code against that gave these causes.
 | Change | By itself |
 |---|---|
 | Survivors restore beside the load, and adopters fetch their segments then (`EarlyRestore`) | The restore step took 141, 166 and 191 ms, and takes 11, 12 and 15 |
-| Steps that send nothing exchange no counts, and the names need one step | A move's set-up has two exchanges of counts where it had nine. One machine shows no time for that |
+| Steps that send nothing exchange no counts, and the names need one step | A move's set-up has two exchanges of counts where it had eight. One machine shows no time for that |
 | A move is prepared again when its load ends. Its deadline follows the grace that is left | Not timed. It takes the drafts and the names out of the pause |
 | Rounds go on until an earlier checkpoint has ended, as for a move for balance | Not timed. The pause then has one checkpoint |
 | A recovery does without a few cold newcomers | Not timed. On one core each, joining took 0.6 to 0.9 s with one, and under 0.1 without |

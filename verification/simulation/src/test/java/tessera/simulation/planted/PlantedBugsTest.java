@@ -82,6 +82,12 @@ class PlantedBugsTest {
               "if (count < 0) {",
               "CrashesLeaveResultsIdentical"),
           new PlantedBug(
+              "an early restore that keeps a partition without filling it",
+              "core/checkpoint/EarlyRestore",
+              "Objects.requireNonNull(filling).restore(segment);",
+              "Objects.requireNonNull(filling);",
+              "CrashesLeaveResultsIdentical"),
+          new PlantedBug(
               "an input channel that expects the steps that took another grid",
               "core/shuffle/InputChannel",
               "active = true; step = number;",

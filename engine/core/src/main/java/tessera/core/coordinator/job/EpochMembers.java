@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.assignment.MemberRanks;
 import tessera.core.health.Attempt;
+import tessera.core.health.Decision;
 import tessera.core.health.JobHealth;
 import tessera.core.health.Room;
 import tessera.core.input.MemoryCheck;
@@ -252,20 +253,21 @@ final class EpochMembers {
         full.stream().filter(each -> 2 * tableRoom(each) < largest).map(Member::name).toList());
   }
 
-  void becomeTight() {
+  /** The last members had too little memory. Returns what to add to the cause, if anything. */
+  String makeRoom(Decision.Remedy remedy) {
     tight = true;
-  }
-
-  /** No worker is left out by choice from now on. */
-  void takeBackAll() {
-    becomeTight();
-    health.takeBackWorkers();
-  }
-
-  /** The last members had too little memory, so the next epoch waits for more. */
-  void awaitMoreRoom() {
-    becomeTight();
-    room.didNotFit(metadata.owners.get().orElseThrow().members(), clock.now());
+    return switch (remedy) {
+      case WAIT_FOR_MEMORY -> {
+        room.didNotFit(metadata.owners.get().orElseThrow().members(), clock.now());
+        yield "";
+      }
+      case TAKE_BACK_WORKERS -> {
+        health.takeBackWorkers();
+        yield "; taking back the workers that were left out";
+      }
+      case SPREAD_BY_MEMORY -> "; spreading its partitions by memory";
+      default -> "";
+    };
   }
 
   /** Why the job does without a worker on which it has failed. */

@@ -219,16 +219,8 @@ public final class JobRun implements Launcher.Listener {
       case WAIT_FOR_STORAGE -> waitingFor = "waiting for storage: " + cause;
       case WAIT_FOR_DRIVER -> waitingFor = "waiting for its driver to start: " + cause;
       case WAIT_FOR_CHECKPOINT -> awaitCheckpoint(cause);
-      case WAIT_FOR_MEMORY -> members.awaitMoreRoom();
-      case LEAVE_OUT_SMALL_WORKERS -> members.becomeTight();
-      case TAKE_BACK_WORKERS -> {
-        members.takeBackAll();
-        cause += "; taking back the workers that were left out";
-      }
-      case SPREAD_BY_MEMORY -> {
-        members.becomeTight();
-        cause += "; spreading its partitions by memory";
-      }
+      case WAIT_FOR_MEMORY, LEAVE_OUT_SMALL_WORKERS, TAKE_BACK_WORKERS, SPREAD_BY_MEMORY ->
+          cause += members.makeRoom(retry.remedy());
     }
     epochFailed(cause);
   }
