@@ -35,8 +35,9 @@ The third to the last row lack the last change, which overlaps cache misses.
 | Keys, positions and rows are prefetched, or written in loops of their own | 7 ns a link |
 | A radix heap in place of the tree of losers | 126 to 90 ns a key with 200 runs, and 325 to 283 with 17,000 |
 | A chunk's array of names grows to 288 MiB, and not to 512 | About 1 GB of a worker's heap, by calculation |
+| Chunks outlast their epoch, by weak references | Each death in the scan made about 1.5 GB of them garbage, by calculation. The effect on peak memory was not measured |
 
-On 24 machines of four cores, the words and the heap alone took the merge from 47 s to 38, and the scan from 152 s to 157, in single runs. The kernel's share of the scan fell from 24% to 20%, so there a forwarded byte cost about half of the 22 ns.
+On 24 machines of four cores, the words and the heap alone took the merge from 47 s to 38, and the scan from 152 s to 157, in single runs. The median worker's peak memory fell from 12.1 GB to 9.8, with that day's other changes; under faults it was still 12.0. The kernel's share of the scan fell from 24% to 20%, so there a forwarded byte cost about half of the 22 ns.
 
 ## Words help generated URLs far more than real ones
 

@@ -2,10 +2,7 @@ package tessera.graph.names;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -137,17 +134,15 @@ final class NameScan implements Numbering.Source {
       boolean weighted,
       boolean numbered,
       BiFunction<Placement.Machine, Optional<NameForm>, Parser> parsers) {
+    IdleChunks idle = new IdleChunks(weighted);
     BiFunction<byte[], Placement.Machine, Work> work =
         (command, machine) -> {
           Command given = Wire.decode(Command.class, command);
           RunSizes sizes = given.shape.sizes();
           Parser parser = parsers.apply(machine, given.saved);
-          Queue<Chunk> idle = new ConcurrentLinkedQueue<>();
           Function<Task, ScanStage.Reader> readers =
               task -> {
-                Chunk chunk =
-                    Objects.requireNonNullElseGet(
-                        idle.poll(), () -> new Chunk(sizes.chunkBytes(), weighted));
+                Chunk chunk = idle.take(sizes.chunkBytes());
                 ChunkWriter writer =
                     new ChunkWriter(chunk, task, given.shape, numbered, given.pilot);
                 return new ScanStage.Reader() {
@@ -163,7 +158,7 @@ final class NameScan implements Numbering.Source {
                   @Override
                   public byte[] finish() {
                     byte[] summary = writer.finish();
-                    idle.add(chunk);
+                    idle.giveBack(chunk);
                     return summary;
                   }
                 };
