@@ -446,7 +446,7 @@ final class Backlog {
       if (last == null
           ? polls.putIfAbsent(victim, next) == null
           : last.isDone() && polls.replace(victim, last, next)) {
-        thread.ask(victim, poll).thenAccept(next::complete);
+        var _ = thread.ask(victim, poll).thenAccept(next::complete);
         Reply reply = last == null ? Reply.NOTHING : decode(last.join());
         if (reply.offers && reply.nanos > latest) {
           best = victim;

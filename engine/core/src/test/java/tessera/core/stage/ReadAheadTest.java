@@ -25,8 +25,6 @@ import tessera.core.step.TaskThread;
 
 /** Task t reads the key t of one result. */
 class ReadAheadTest {
-  private static final Function<Runnable, List<Block>> NOT_ALONE = _ -> List.of();
-
   private record Background(Closeable resource, Runnable work) {}
 
   private final LocalFiles files = new LocalFiles(new MemoryDisk());
@@ -62,7 +60,7 @@ class ReadAheadTest {
 
     for (int task : List.of(4, 3, 0, 1, 2, 7)) {
       begin(task);
-      assertThat(read(ahead, task, NOT_ALONE)).containsExactly((long) task);
+      assertThat(read(ahead, task, _ -> List.of())).containsExactly((long) task);
     }
     assertThat(read(ahead, 9, _ -> blocks(9, 9, files.create()))).containsExactly(9L);
     assertThat(fetched).containsExactly(List.of(3, 4), List.of(0, 1, 2), List.of(7));
@@ -92,7 +90,7 @@ class ReadAheadTest {
     ahead.ended(0, 1);
     assertThat(files.heapBytes()).isEqualTo(4);
 
-    assertThat(read(ahead, 2, NOT_ALONE)).containsExactly(2L);
+    assertThat(read(ahead, 2, _ -> List.of())).containsExactly(2L);
     ahead.close();
     assertThat(files.heapBytes()).isEqualTo(2);
     assertThat(read(ahead, 4, _ -> blocks(4, 4, files.create()))).containsExactly(4L);

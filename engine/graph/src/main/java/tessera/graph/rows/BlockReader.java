@@ -161,7 +161,7 @@ final class BlockReader {
     int next = at;
     int nibble = 2 * lengthsAt + number - from;
     for (int edge = from; edge < to; edge++) {
-      int length = block[nibble + edge >> 1] >> 4 * (nibble + edge & 1) & 15;
+      int length = (block[(nibble + edge) >> 1] >> (4 * ((nibble + edge) & 1))) & 15;
       targets[edge] = source + Varints.unzigzag(RowBlocks.numberAt(block, next, length));
       next += length;
     }
