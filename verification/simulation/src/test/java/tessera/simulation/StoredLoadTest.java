@@ -13,7 +13,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,8 +175,9 @@ class StoredLoadTest {
     assertThat(steps[1]).isBetween(steps[0], steps[0] + 1);
   }
 
-  @Test
-  void loadThatIsDoneAgainCountsAsLost() {
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.3, 0.5, 0.7, 0.9})
+  void loadThatIsDoneAgainCountsAsLost(double share) {
     AtomicLong firstRound = new AtomicLong();
     SingleJobRun.Ending calm =
         run(
@@ -185,8 +185,10 @@ class StoredLoadTest {
             (cluster, job) ->
                 job.onRound(1, () -> firstRound.set(cluster.world().eventQueue().now())));
     double usual = number(calm, "loaded", "at");
+    // The job first waits for its workers, and a death then would be none of the load's.
+    double struck = usual - (1 - share) * number(calm, "loaded", "seconds");
     // The job's clock starts later than the world's.
-    long late = firstRound.get() - (long) ((number(calm, "round", "at") - 0.7 * usual) * SECOND);
+    long late = firstRound.get() - (long) ((number(calm, "round", "at") - struck) * SECOND);
 
     SingleJobRun.Ending ending =
         run(

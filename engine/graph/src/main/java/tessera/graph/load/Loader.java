@@ -410,7 +410,8 @@ final class Loader {
     }
     if (!held.isComplete()) {
       steps.onOwners(/* preparable= */ false);
-      beginning(EXCHANGING, layout.partitioning, heldShare);
+      // Every worker takes part in the next exchange, so an interrupted one counts as lost.
+      beginning(EXCHANGING, layout.partitioning, 0);
       steps.run(encode(new Command.ExchangeKeys(held.exchange())), Map.of());
       held = run(new Command.ReplyToKeys());
     }
