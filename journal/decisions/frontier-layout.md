@@ -1,6 +1,6 @@
 # How the frontier lays out 100M URLs
 
-Date: 2027-01-04. Status: standing.
+Date: 2027-01-04. Status: standing for URLs. Queues and dates have since [moved to the disk](frontier-on-disk.md).
 
 **Problem.** Leasing needs each queue's URLs in order, but an object table is a hash map. Whatever
 gives the order must not be an object for each URL, and is lost in every recovery unless it is saved.

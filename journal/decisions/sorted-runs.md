@@ -85,5 +85,5 @@ A filter takes 1.25 bytes a key, and the index at most half a byte while entries
 - A key is written once more for each sixfold growth of its partition, so the bytes for a key grow with the logarithm of the size.
 - A manifest lists every piece and is written whole, so 70 GB on each of 16 workers would be 140,000 segments in each checkpoint. That has not been tried.
 - A serving partition's first spill saves all its entries in one checkpoint, and a recovery just after a flush restores the partition in place of undoing rounds.
-- A `fetch` reads its blocks one after another. The frontier does not fetch a round's keys together, and keeps every date and host in memory.
+- A `fetch` reads its blocks one after another; only `prefetch` overlaps them. [The frontier's entry](frontier-on-disk.md) has that, and later changes for serving jobs.
 - A bad copy that is met in a read in place is passed over, and left to the holders' own checks.

@@ -1,0 +1,62 @@
+# The frontier keeps its hosts and dates in its tables
+
+Date: 2027-01-10. Status: standing. It revises [the layout](frontier-layout.md), and builds on [sorted runs](sorted-runs.md).
+
+**The problem.** URLs could spill, but each host still took 630 bytes of heap and each dated URL 8, and a recovery read all of both. For 100M hosts and 3B fetched pages that is 87 GB.
+A round read its keys one after another, about 1,800 bytes were written for a new URL, and a frontier that filled its memory or disk failed.
+
+## The choices
+
+Only the chosen options were built. The others are reasoned, not measured.
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| Order on disk | B+ trees whose nodes are rows of a table. A range read is a few reads by key, which the filters answer | Range reads in the engine, which the plan was. Recent writes are a hash map, so they would need a second index, built at each recovery. A range reads every run, and a queue's head is a heap of tombstones |
+| Finding a host | Its row lies under a hash of its name, so a link costs one read. A second table leads from its number there | Name to number to row costs two reads for each link, and links outnumber leases 13 to 60 times |
+| A discovery's writes | The URL, and a row of about 30 bytes with the queue's newest slots | The whole queue, 80 bytes, as before. With Zipf hosts over half of a round's URLs are the only one of their host. A log of additions would save 2.5 times, with a replay to get right |
+| Turns | Three trees for a crawl, ordered by when a queue can next give. One is by the start of the default delay, so a new default moves nothing | Moving queues from resting to ready, as before. After an idle hour one call would move millions |
+| Politeness delays | A clock of the partition's own, saved with each change | Starting every delay again needs every host. With a delay of a day, each recovery would also stop the crawl for a day |
+| `ListQueues` | A counted tree by the date from which a queue is active, so totals and pages take a few reads | |
+| Ranks of `--order-by` | A tree for each queue | A heap in memory would be lost whenever its queue left memory, and a large queue would never get into order |
+| Reading together | The caller reads, and calls in up to 16 threads once a read has taken 80 µs. The records stay until the commit, which would read them again | Always using threads costs a hand-over for each read that the page cache answers |
+| Export | A backup, restored under a batch program with an empty history | A pass of the frontier itself would stop all crawlers for as long as it takes. A listing through one gateway would take half a day for 20B URLs |
+| Full | Each round's report names the worst worker, and the next round's command carries that to every partition | A partition's own disk says nothing of those that hold its copies |
+
+The tables of URLs, pages, dates and leases are as they were, so an upgrade reads no URL. It takes one pass, in memory that the former release needed anyway.
+
+## Bytes written
+
+Counted by table in the checkpoint's encoder, for URLs 8M to 16M of 75 characters, with `--memory 700m`. A saved byte goes to four disks, and a run is also written once beside them.
+
+| Bytes for a new URL | With the new layout, and maps that use the whole limit | And with slack for spilled chains |
+|---|--:|--:|
+| Its row, in the log | 54 | 55 |
+| The queues' tails | 35 | 36 |
+| Runs | 70 | 75 |
+| Segments moved to free their files | 87 | 0 |
+| Small segments joined | 24 | 24 |
+| Sorting on disk, in one copy | 62 | 43 |
+| **All that the workers wrote** | **1,357** | **1,013** |
+
+Before, a serving job's recent writes had a quarter of the limit, in equal shares, so runs were about 1.5 MB. Now the largest map goes first, at up to 16 MiB, and the tails stay in memory. That change and the layout were not measured apart.
+The log's segments were moved just before their partition dropped them. The slack costs up to 128 MiB of disk for each spilled partition of a table: at 32M URLs the checkpoint files grew from 11.0 to 15.4 GB.
+Sorting a map in memory then removed the last row.
+
+**It does not hold at any size.** Each sixfold growth of a partition beyond about 100 MB writes a row once more, to five places: 310 bytes for such a URL. Only reading the checkpoint's own files in place of a fifth copy, or compressing blocks, would lower that.
+
+FIGURES
+## What went wrong
+
+- **Delays after a recovery.** The first clock simply went on from its saved time. A delay whose start still lay ahead, by its grace, then outlasted the term that `FrontierServiceTest` demands. Now the clock jumps to the latest start, and counts what it has skipped.
+- **A takeover read one block at a time** from other workers. With 5.5M URLs on five workers, the first round after a kill took 7 s. Those reads now overlap too; the gain was not measured.
+- **A loaded export made the first lease read the whole queue,** looking for its one new URL. That had been quick in memory. It was found by reading.
+- **Keys crowded the hash maps.** A partition's queue numbers share their low bits, which showed as `TreeNode` in a profile.
+- **An opened piece was checked only against itself.** The manifest's checksum can be worked out from those of the blocks, so it is now compared with no further read.
+
+## What stands in the way
+
+- A restart is mostly the start of its JVMs, and then the replay of the recent writes, which are now larger.
+- Every call passes through the leader, at about 3 µs a URL.
+- Crawls, and live leases with their queues, stay in memory and do not count towards being full.
+- An executor takes about 180 MB beside its heap, of the 192 that `--memory 400m` allows one thread. It was once ended for 3 MB more, and the job recovered.
+- A manifest lists every piece, and is written for each checkpoint.
