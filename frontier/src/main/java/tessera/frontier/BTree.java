@@ -191,9 +191,11 @@ final class BTree {
       root = EMPTY;
       return;
     }
-    for (Node top; !(top = nodes.get(round, root)).isLeaf() && top.cells.size() == 1; ) {
+    Node top = nodes.get(round, root);
+    while (!top.isLeaf() && top.cells.size() == 1) {
       nodes.remove(round, root);
       root = top.cells.getFirst().child;
+      top = nodes.get(round, root);
     }
   }
 

@@ -178,10 +178,14 @@ final class Queues {
 
   private @Nullable Bucket inMemory(long key) {
     Bucket bucket = buckets.get(key);
-    if (bucket == null && (bucket = pinned.remove(key)) != null) {
-      buckets.put(key, bucket);
+    if (bucket != null) {
+      return bucket;
     }
-    return bucket;
+    Bucket unpinned = pinned.remove(key);
+    if (unpinned != null) {
+      buckets.put(key, unpinned);
+    }
+    return unpinned;
   }
 
   private List<Bucket> load(RoundWrites round, List<Long> wanted) {

@@ -266,7 +266,7 @@ class ManyQueuesTest {
 
   private Command.Item item(String url, Optional<Long> date) {
     return new Command.Item(
-        new Url(queue(url.split("/")[2]), url, new byte[0]),
+        new Url(queue(url.split("/", -1)[2]), url, new byte[0]),
         date.map(it -> new Completion(it, ++tokens, tokens)));
   }
 

@@ -6,6 +6,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -148,7 +149,11 @@ public final class FrontierWorkload implements Workload {
       call(
           puts,
           (partition, answer) ->
-              settle(partition, ((Command.Put) puts.get(partition)).items(), answer, again),
+              settle(
+                  partition,
+                  ((Command.Put) Objects.requireNonNull(puts.get(partition))).items(),
+                  answer,
+                  again),
           () -> {
             if (again.isEmpty()) {
               think();
@@ -234,7 +239,7 @@ public final class FrontierWorkload implements Workload {
       call(
           pages,
           (partition, answer) -> {
-            var asked = (Command.ListUrls) pages.get(partition);
+            var asked = (Command.ListUrls) Objects.requireNonNull(pages.get(partition));
             if (!(answer instanceof Answer.Page page)) {
               next.put(partition, asked);
               return;

@@ -66,12 +66,12 @@ final class TableRoom {
     if (index > limitBytes / 2 && !isDiskFull) {
       String cause =
           "has %d MiB of memory for the indexes of spilled tables, which take %d; add workers, or restore a backup with more --memory"
-              .formatted(limitBytes / 4 * 3 >> 20, index >> 20);
+              .formatted((limitBytes / 4 * 3) >> 20, index >> 20);
       return Optional.of(new Shortage(worker, index > limitBytes / 4 * 3, cause));
     } else if (left < Math.max(MIN_WARNING_BYTES, COPIES * blockBytes.get() / 4)) {
       String cause =
           "has %d MiB left on its disk, of which merges and checkpoints need %d; free some space or add workers"
-              .formatted(left + needed >> 20, needed >> 20);
+              .formatted((left + needed) >> 20, needed >> 20);
       return Optional.of(new Shortage(worker, isDiskFull, cause));
     }
     return Optional.empty();

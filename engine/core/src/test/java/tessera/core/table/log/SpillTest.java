@@ -468,7 +468,7 @@ class SpillTest {
       IntStream.range(0, 100_000).forEach(key -> saved.subject.write(WriteBuffer.PUT, key, value));
       saved.subject.partition().commit();
       saved.save(List.of(), /* undoable= */ false);
-      pieces.add(Collections.max(saved.chain.segments, Comparator.comparing(it -> it.length)));
+      pieces.add(Collections.max(saved.chain.segments, Comparator.comparingInt(it -> it.length)));
     }
     assertThat(pieces.getFirst()).hasSameSizeAs(pieces.getLast());
 
