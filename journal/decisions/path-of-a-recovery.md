@@ -43,6 +43,14 @@ Reading the code against that gave these causes.
 The times are of three workers of four threads on four cores, with a store and 204M links of URLs in three partitions. So the lost one has the target's size: 68M links and 6M vertices.
 Three runs in turn with aa94e8a03 had one hash. The whole recovery took 1.30, 1.41 and 1.53 s, and takes 1.17, 1.29 and 1.29: 0.2 for rows, 0.5 for the draft, 0.15 for keys and 0.04 for replies.
 
+**On 64 VMs of four cores,** each with the target's share (106586807, with all other changes of its day), one recovery from a death in round 2 took 7.5 s. That of 8bd404e9a took 14.2 on 128 other VMs. No checkpoint had been recorded yet, so this shows the tables' making and not their early restore.
+
+| Joining | Two surveys | Planning in the driver | Listing, and copying to the store | Rows and names from the store | Draft | Keys | Replies | Names | Tables |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.2 | 0.5 | 0.6 | 0.4 | 2.8 | 1.4 | 0.6 | 0.4 | 0.3 | 0.3 |
+
+The median worker read from the store for 0.6 s, and the last for 2.5. Nobody had notice in that run. A replacement that a death in the merge took in still held the joining up for 2.5 s, where 0.2 are usual.
+
 ## Not built
 
 | Idea | Why not |
@@ -64,4 +72,4 @@ Skipping the counts shifted the simulator's timing, and showed another fault. Af
 - A move is still unprepared if there is nothing to fetch or nowhere to fetch it from: for newcomers to a load, for a worker that keeps pausing, and for a slow disk or link without a store.
 - A move pauses for a checkpoint, the keys and the replies. The first round of every epoch sends whole values.
 - A death during the output loses the parts in flight on all workers. Until the last checkpoint is recorded, which takes 8 to 11 s at the target, it loses the whole output and five rounds.
-- The two surveys and the listing of the store are three steps.
+- The two surveys and the listing of the store are three steps. The draft waits for the lost names to come from the store, though only the output needs them.

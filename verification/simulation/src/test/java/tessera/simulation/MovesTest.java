@@ -220,7 +220,10 @@ class MovesTest {
               }
             });
 
-    assertThat(figures(ending, "moved", "workers")).containsExactly(6.0);
+    // The first move has an event of its own if its set-up ends before the hand-over does.
+    assertThat(figures(ending, "moved", "workers")).isIn(List.of(6.0), List.of(7.0, 6.0));
+    assertThat(figures(ending, "recovery", "workers")).isEmpty();
+    assertThat(figures(ending, "round", "seconds")).hasSize(rounds);
     assertThat(ranTasks).as("its partitions are made again").isFalse();
   }
 

@@ -473,7 +473,7 @@ final class Rebalancing {
         || checkpoints.state.topUpProblem().isPresent()
         || !Set.copyOf(chosen).containsAll(members)
         || barrier.isPreparing()
-        || (Preparation.hasInputToFetch(metadata) && newcomers.areStillStarting(executors))) {
+        || (!metadata.job().serves() && newcomers.areStillStarting(executors))) {
       return Optional.empty();
     }
     Optional<Owners> better =
