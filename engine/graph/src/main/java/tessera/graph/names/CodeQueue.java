@@ -83,6 +83,6 @@ final class CodeQueue {
   }
 
   private static long isZero(long bits) {
-    return Long.numberOfLeadingZeros(bits) >>> 6;
+    return (long) Long.numberOfLeadingZeros(bits) >>> 6;
   }
 }

@@ -19,7 +19,8 @@ final class IdleChunks {
 
   Chunk take(int expectedBytes) {
     for (var held = idle.poll(); held != null; held = idle.poll()) {
-      if (held.get() instanceof Chunk chunk) {
+      Chunk chunk = held.get();
+      if (chunk != null) {
         return chunk;
       }
     }

@@ -92,7 +92,7 @@ final class NameSorter {
 
     boolean matches(byte[] text, int start, int end) {
       long[] own = words;
-      long differing = (end - start - 1 - nameBytes) >> 31;
+      long differing = (end - start - 1L - nameBytes) >> 63;
       for (int word = STREAK_WORDS - 1; word >= 0; word--) {
         differing |=
             (Bytes.getLong(text, start + Long.BYTES * word) ^ own[word]) & own[STREAK_WORDS + word];
