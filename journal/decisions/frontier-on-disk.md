@@ -51,6 +51,7 @@ FIGURES
 - **A takeover read one block at a time** from other workers. With 5.5M URLs on five workers, the first round after a kill took 7 s. Those reads now overlap too; the gain was not measured.
 - **A loaded export made the first lease read the whole queue,** looking for its one new URL. That had been quick in memory. It was found by reading.
 - **Keys crowded the hash maps.** A partition's queue numbers share their low bits, which showed as `TreeNode` in a profile.
+- **Executors were ended for 1 to 3 MB too much,** and with `--memory 400m` the case of a full frontier failed so. They take 150 MB beside the heap, and the compiler adds up to 49 MB for a moment, where 193 were allowed. A serving job now keeps 48 MiB more of its budget for that. The table above is from before.
 - **An opened piece was checked only against itself.** The manifest's checksum can be worked out from those of the blocks, so it is now compared with no further read.
 
 ## What stands in the way
@@ -58,5 +59,4 @@ FIGURES
 - A restart is mostly the start of its JVMs, and then the replay of the recent writes, which are now larger.
 - Every call passes through the leader, at about 3 µs a URL.
 - Crawls, and live leases with their queues, stay in memory and do not count towards being full.
-- An executor takes about 180 MB beside its heap, of the 192 that `--memory 400m` allows one thread. It was once ended for 3 MB more, and the job recovered.
 - A manifest lists every piece, and is written for each checkpoint.

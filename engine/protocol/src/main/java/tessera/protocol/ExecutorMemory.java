@@ -1,9 +1,15 @@
 package tessera.protocol;
 
 /** How a job's {@code --memory} is divided in an executor that runs so many threads. */
-public record ExecutorMemory(long bytes, int threads) {
+public record ExecutorMemory(long bytes, int threads, boolean serves) {
   /** For the JVM's classes and compiled code, the libraries for stores, and network buffers. */
   private static final long JVM_BYTES = 160 << 20;
+
+  /**
+   * A serving job runs until all its code is compiled, and one late compilation can take this much
+   * on top of the rest.
+   */
+  private static final long SERVING_BYTES = 48 << 20;
 
   /** For a kernel's stack, its codecs' buffers, and the JVM's own threads beside it. */
   private static final long THREAD_BYTES = 8 << 20;
@@ -18,6 +24,9 @@ public record ExecutorMemory(long bytes, int threads) {
 
   /** With the heap this makes up the budget, or more if the budget is too small for a JVM. */
   public long offHeapBytes() {
-    return JVM_BYTES + THREAD_BYTES * threads + bytes / COLLECTOR_FRACTION;
+    return JVM_BYTES
+        + (serves ? SERVING_BYTES : 0)
+        + THREAD_BYTES * threads
+        + bytes / COLLECTOR_FRACTION;
   }
 }

@@ -493,7 +493,7 @@ public final class JobHealth {
   public long heapBytesOf(Member worker) {
     return budgetBytes == JobSpec.DEFAULT_MEMORY
         ? worker.heapBytes()
-        : new ExecutorMemory(budgetBytes, worker.threads()).heapBytes();
+        : new ExecutorMemory(budgetBytes, worker.threads(), serves).heapBytes();
   }
 
   /** For how much of its latest sample the job's executor had nothing to compute. */

@@ -77,7 +77,7 @@ final class ExecutorSlot implements Launcher.Listener {
 
   /** Starts an executor within so much memory: all of a budget, or else just the heap. */
   void start(ProcessPool pool, long executorId, long shareBytes) {
-    ExecutorMemory budget = new ExecutorMemory(shareBytes, worker.threads());
+    ExecutorMemory budget = new ExecutorMemory(shareBytes, worker.threads(), request.serves());
     id = executorId;
     heapBytes = hasBudget() ? budget.heapBytes() : Math.min(shareBytes, nextHeapLimit);
     nextHeapLimit = Long.MAX_VALUE;
