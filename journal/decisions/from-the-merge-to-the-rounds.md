@@ -24,7 +24,7 @@ So 28 s on machines that are alike. **They are not alike, and that is most of th
 - **The numbering's tail was made by stealing.** In *c* half of the workers had finished after 11 s, and the last after 19. Thieves came to one slow worker after 9 s, and all then waited for their tasks' rows at its link.
 - **The layout waited for the disk in its first pass,** which read all rows to learn their sources and degrees: 1.1 s for 0.8 GB.
 - **Making tables** was one thread allocating and filling 1.5 GB of fresh pages, beside a collection that had just shrunk the heap. Dense tables now get their arrays in the first round that writes them.
-- **No step here holds the memory's peak.** In one worker's log of *c* the heap reached 8.1 GB in the scan, and grew no further in that job. In *b* a worker with 0.58 of a share was as full as the others.
+- **No step here holds the memory's peak.** In one worker's log of *c* the heap reached 8.1 GB in the scan, and grew no further in that job. In *b* a worker with 0.58 of a share was as full as the others. The collector keeps 40% of the heap free after each marking, so one that finds 7 GB, as in a draft, would take 11.7.
 
 ## What was built
 
@@ -36,7 +36,7 @@ So 28 s on machines that are alike. **They are not alike, and that is most of th
 | **Early stealing** (`Backlog`). In its last three waves a worker first takes a task from a victim that would end later than it even then | In simulated time, with eight workers of which one takes 1.3 to 3.2 times as long, a stage of 12.7 s ends after 14.6 to 16.0 s, against 14.6 to 20.1. That leaves out the victim's link |
 | **Long rows are merged by a heap, and decoded straight into place** (`HeapMerge`). They were copied three times | With 2,048 runs of 55 links a row, 6.5 ns a link for 9.5. Numbering eight runs takes 9 for 12. With 8 links a row, building is level (26) and numbering takes 21 for 24 |
 | **An `Outline` beside long rows** is all that the first pass reads | It reads 5% of the bytes, and adds as many to what is stored and moved. In *c* the layout read 1.3 GB for 2.4 in *b*, and waited for the disk for 3% of its time for 7 |
-| **A bucket of external edges is sorted once,** and keeps its ranks if it is in memory | The second sort was about 1.5 of a worker's processor seconds, by a profile. Not timed alone |
+| **A bucket of external edges is sorted once,** and keeps its ranks if it is in memory | The second sort was about 1.5 of a worker's processor seconds, by a profile. Not timed alone. For dense targets, which are counted, keeping ranks cost the 3 ns that it saved, so they are counted twice |
 
 ### Which speed foretells the most
 
@@ -63,6 +63,22 @@ The host took much time from the first two pairs. Its workers are alike, and the
 | From the merge to the first round | 7.5, 7.1, 6.8 | 6.4, 8.4, 5.7 |
 | The load of 300M `rmat` numbers | 7.1, 8.2, 6.6 | 8.4, 8.1, 6.9 |
 | The load of 300M `crawl` numbers | 4.6, 5.4, 4.0 | 5.7, 5.4, 4.4 |
+
+So numbers were up to 11% slower in the quiet pair. Profiles on a busy machine showed no loop that had grown, but for the kept ranks of `rmat`, which have gone since. It was not timed again.
+
+### On 64 machines
+
+One run of 10658680, with `--store` and the target's faults, of which none fell in these steps. It had shares by the mean of two stages, and no early stealing. Only 57 workers were left, so **the median one had 1.32B links,** a fifth more than at the target.
+
+| Seconds until half and all had finished | The target, 8bd404e9, without a store | This run |
+|---|--:|--:|
+| Numbering rows | 14.5, 19.0 | 13.5, 18.1 |
+| Building partitions and the layout | 25.3, 44.3 | 24, 33.7 |
+| Keys | 2.1, 5.7 | 1.5, 2.4 |
+| From the merge to the first round | 80 | 59 |
+
+The goal was 40. Building took 13 s with cores 83% busy or stolen. A draft then took 7 to 18 s, beside the copying of its rows to the store.
+In the numbering, threads still waited for a quarter of their time. Two slow workers were sending the rows of stolen tasks throughout, and every task needs numbers from them too.
 
 ## Not built
 

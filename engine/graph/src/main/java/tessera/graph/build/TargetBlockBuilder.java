@@ -86,7 +86,10 @@ final class TargetBlockBuilder {
 
   void findKeys(TargetBuckets.Run run, ExternalDraft into) {
     run.keys.addAll(addKeys(run.edges(), into));
-    run.keepRanked(handles, targets, weights);
+    // Counting again costs no more than keeping the ranks would.
+    if (!isCounted(run.edges())) {
+      run.keepRanked(handles, targets, weights);
+    }
   }
 
   /** {@code sinks} has, by the number of a route, a bit for each of its keys. */
@@ -142,10 +145,12 @@ final class TargetBlockBuilder {
     count = run.count;
     reserve();
     run.reader.read(handles, targetIds, weights, buffers);
-    long maxSpan = (long) MAX_COUNTED_IDS_PER_EDGE * count;
-    return Long.compareUnsigned(run.most - run.least, maxSpan) < 0
-        ? rankByCounting(run)
-        : rankBySorting();
+    return isCounted(run) ? rankByCounting(run) : rankBySorting();
+  }
+
+  private static boolean isCounted(Edges run) {
+    long maxSpan = (long) MAX_COUNTED_IDS_PER_EDGE * run.count;
+    return Long.compareUnsigned(run.most - run.least, maxSpan) < 0;
   }
 
   private int rankByCounting(Edges run) {
