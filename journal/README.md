@@ -48,6 +48,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [Compiler directives](measurements/optimisations-on-and-off.md) | 6% of a job on 16 cores, and 12% on one | Not counted | A new JDK brings that under 5% |
 | [Start-up caches](decisions/start-up.md) | A tiny job takes 2.9 to 3.5 s against 3.7 to 4.5 | Not counted | They save under 5% of a small job |
 | [Warming an idle executor](decisions/warm-executors.md) | A small job on a fresh cluster that has stood takes 14 s against 19, in single runs | 524 | The JDK caches compiled code |
+| [K-means on a sample](decisions/kmeans-on-a-sample.md) | 4M vectors take 16 s against 78, at 1.2% more cost, and only the sample is held | Not counted | Never: it is how indexes are built |
 | [Distance bounds in k-means](decisions/kmeans-arithmetic.md) | About twice as fast on clustered data; little on uniform data | 75 | Real data gains under 5% |
 | [A checkpoint gets the processor first](decisions/checkpoint-first.md) | A checkpoint takes 1.6 s against 2.2. The job is no faster | 45 | A checkpoint need not be shorter than a round |
 | [Smaller shares for slow readers](decisions/shares-by-speed.md) | The load of 40B links takes 123 to 141 s against 153, in single runs | 60 | Machines differ so little that it saves under 5% of a job |

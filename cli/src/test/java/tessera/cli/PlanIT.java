@@ -77,6 +77,20 @@ class PlanIT {
   }
 
   @Test
+  void eachVectorThatIsHeldTakesHeapAndALargeJobIsLedToASample() throws Exception {
+    String plan = "plan kmeans --input generated:vectors?count=900M --k 65536 --heap 12g --json";
+    JsonNode all = Results.json(Command.start(work, List.of(plan.split(" "))).succeeds().out());
+    assertThat(all.get("table_bytes").asLong()).isGreaterThan(48 * 900_000_000L);
+    assertThat(all.get("advice").toString()).contains("--sample 16777216 --probes 8");
+
+    List<String> words = List.of((plan + " --sample 16M").split(" "));
+    JsonNode sampled = Results.json(Command.start(work, words).succeeds().out());
+    assertThat(sampled.get("disk_bytes").asLong()).isEqualTo(16_000_000L * 128 * Float.BYTES);
+    assertThat(sampled.get("fewest_workers").asInt()).isOne();
+    assertThat(sampled.get("advice")).isEmpty();
+  }
+
+  @Test
   void vectorsAreCountedAndWhatCannotBePlannedIsRefused() {
     Command.start(
             work,

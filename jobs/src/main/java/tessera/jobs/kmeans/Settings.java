@@ -47,7 +47,7 @@ record Settings(
     options.describe(
         "--probes",
         "Approximate: searches only the nearest so many of sqrt(k) groups of centroids.");
-    // Took 4M vectors with k = 1,000 from 100 s to 15, and holds only the sample. Off because the
+    // Took 4M vectors with k = 1,000 from 78 s to 16, and holds only the sample. Off because the
     // centroids then fit the other vectors about 1% less well. Set it when there are over 1,000
     // vectors for each cluster. See journal/decisions/kmeans-on-a-sample.md.
     options.describe("--sample", "Trains on so many vectors, and then assigns all in one pass.");
