@@ -13,6 +13,7 @@ Needs numpy, pyarrow and faiss-cpu. Run it under taskset.
 import glob
 import sys
 import time
+from typing import Callable
 
 import faiss
 import numpy as np
@@ -23,14 +24,17 @@ import pyarrow.parquet as pq
 GROUP = 20000
 
 
-def unit(v):
+def unit(v: np.ndarray) -> np.ndarray:
     return v / np.linalg.norm(v, axis=1, keepdims=True)
 
 
-def make(path, n, d, seed=1, copies=0):
+def make(path: str, count: str, dimensions: str, seed: str = "1", copies: str = "0") -> None:
     """Topics of uneven popularity within broader ones, with a falling spectrum and an offset from the origin."""
-    n, d, r = int(n), int(d), np.random.default_rng(int(seed))
-    normal = lambda m: r.standard_normal((m, d), np.float32)
+    n, d, r = int(count), int(dimensions), np.random.default_rng(int(seed))
+
+    def normal(m: int) -> np.ndarray:
+        return r.standard_normal((m, d), np.float32)
+
     spectrum = (np.arange(1, d + 1) ** -0.4).astype(np.float32)
     turn = np.linalg.qr(normal(d))[0]
     topics = normal(200)[r.integers(200, size=20000)] * 0.8 + normal(20000) * 0.6
@@ -48,7 +52,7 @@ def make(path, n, d, seed=1, copies=0):
             out.write_table(pa.table([[f"sku-{i}" for i in range(a, a + m)], lists], schema=schema))
 
 
-def load(path):
+def load(path: str) -> np.ndarray:
     file = pq.ParquetFile(path)
     x, at = np.empty((file.metadata.num_rows, file.schema_arrow.field("embedding").type.list_size), np.float32), 0
     for group in range(file.num_row_groups):
@@ -58,7 +62,7 @@ def load(path):
     return x
 
 
-def second_column(output):
+def second_column(output: str) -> np.ndarray:
     """By the number in the first."""
     tables = [pyarrow.csv.read_csv(part, pyarrow.csv.ReadOptions(autogenerate_column_names=True), pyarrow.csv.ParseOptions(delimiter=" "))
               for part in glob.glob(output + "/part-*") if open(part).read(1)]
@@ -67,18 +71,18 @@ def second_column(output):
     return table[1].to_numpy()[order]
 
 
-def centroids(output):
+def centroids(output: str) -> np.ndarray:
     a = np.fromfile(output + "/centroids.fvecs", np.float32)
     return np.ascontiguousarray(a.reshape(-1, a[:1].view(np.int32)[0] + 1)[:, 1:])
 
 
-def quality(x, c, labels):
+def quality(x: np.ndarray, c: np.ndarray, labels: np.ndarray) -> str:
     total = sum(((x[a:a + GROUP] - c[labels[a:a + GROUP]]) ** 2).sum(dtype=float) for a in range(0, len(x), GROUP))
     sizes = np.bincount(labels, minlength=len(c))
     return f"cost {total / len(x):.5f} largest {sizes.max() / sizes.mean():.1f}x empty {(sizes == 0).sum()}"
 
 
-def with_faiss(path, k):
+def with_faiss(path: str, k: str) -> None:
     start = time.time()
     x = load(path)
     loaded = time.time()
@@ -88,18 +92,18 @@ def with_faiss(path, k):
     print(f"faiss {time.time() - start:.1f} s (reading {loaded - start:.1f})", quality(x, model.centroids, labels))
 
 
-def route(path, output):
+def route(path: str, output: str) -> None:
     c = centroids(output)
     index = faiss.IndexFlatIP(c.shape[1])
     index.add(c)
     print(f"routed alike {(index.search(load(path), 1)[1][:, 0] == second_column(output)).mean():.6f}")
 
 
-def recall(path, output, similarity, queries=None):
+def recall(path: str, output: str, similarity: str, queries: str = "") -> None:
     x, groups = unit(load(path)), second_column(output)
     index = faiss.IndexFlatIP(x.shape[1])
     index.add(x)
-    asked = np.random.default_rng(1).permutation(len(x))[:queries and int(queries)]
+    asked = np.random.default_rng(1).permutation(len(x))[:int(queries or len(x))]
     # A little below the threshold, so that rounding in floats cannot make a right pair look wrong.
     ends, cosines, others = index.range_search(x[asked], float(similarity) - 1e-5)
     ones = np.repeat(asked, np.diff(ends.astype(np.int64)))
@@ -112,8 +116,9 @@ def recall(path, output, similarity, queries=None):
         print("wrongly joined", len(set(zip(groups, least))) - len(set(groups)))
 
 
-def cost(path, output):
+def cost(path: str, output: str) -> None:
     print(quality(load(path), centroids(output), second_column(output)))
 
 
-{"make": make, "faiss": with_faiss, "cost": cost, "route": route, "recall": recall}[sys.argv[1]](*sys.argv[2:])
+COMMANDS: dict[str, Callable[..., None]] = {"make": make, "faiss": with_faiss, "cost": cost, "route": route, "recall": recall}
+COMMANDS[sys.argv[1]](*sys.argv[2:])

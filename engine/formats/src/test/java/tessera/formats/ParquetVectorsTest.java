@@ -58,7 +58,8 @@ class ParquetVectorsTest {
           ExampleParquetWriter.builder(new LocalOutputFile(file))
               .withConf(new PlainParquetConfiguration())
               .withType(schema)
-              .withWriterVersion(WriterVersion.values()[variant & 1])
+              .withWriterVersion(
+                  (variant & 1) > 0 ? WriterVersion.PARQUET_2_0 : WriterVersion.PARQUET_1_0)
               .withDictionaryEncoding((variant & 2) > 0)
               .withByteStreamSplitEncoding((variant & 4) > 0)
               .withDictionaryPageSize(4 << 10)

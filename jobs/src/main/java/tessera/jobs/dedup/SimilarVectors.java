@@ -99,7 +99,9 @@ final class SimilarVectors implements Duplicates {
     while (members.nextKey()) {
       long cell = members.key();
       new Block(partition, members).compare(cell, atHome, visiting);
-      for (Block block; !(block = new Block(partition, members)).documents.isEmpty(); ) {
+      for (Block block = new Block(partition, members);
+          !block.documents.isEmpty();
+          block = new Block(partition, members)) {
         block.compare(
             cell, partition.of(homes.mailbox()).read(), partition.of(visits.mailbox()).read());
       }
