@@ -39,6 +39,9 @@ The third to the last row lack the last change, which overlaps cache misses.
 
 On 24 machines of four cores, the words and the heap alone took the merge from 47 s to 38, and the scan from 152 s to 157, in single runs. The median worker's peak memory fell from 12.1 GB to 9.8, with that day's other changes; under faults it was still 12.0. The kernel's share of the scan fell from 24% to 20%, so there a forwarded byte cost about half of the 22 ns.
 
+**Short jobs gain nothing that shows.** A JVM's first merge takes about 0.4 s more, since there is more to compile. With 93M links on four workers of one busy core each, the load took 20.5 to 24.0 s, against 19.8 to 23.5.
+The hashes agreed, and the scan fetched 3.4 bytes a link for 4.8. The whole job on one quiet machine was not timed.
+
 ## Words help generated URLs far more than real ones
 
 The generator has 4,096 words, all equally common. A block of 500 names meets few of them twice, so zstd spells them out. Real lists were cut into blocks of 500 sorted names; words were learnt from every other block, and tried on the rest.
