@@ -32,7 +32,7 @@ counted when its row was last changed, over the mechanism's own classes. They le
 | [Forwarding names during the scan](decisions/forwarding.md) | Scan and merge take 12.0 s against 15.2 on narrow links. On machines of one core they took 270 s against 259, in single runs | Not counted | Machines of several cores gain under 5% of a job too |
 | [Merging thousands of runs in two levels](decisions/forwarding.md) | A key takes about 215 ns against 295 with 17,000 runs. Not measured for a whole job | Not counted | Loads have under a thousand runs |
 | [Words from the pilot in runs of names](decisions/coding-of-runs.md) | A third of the forwarded bytes of generated URLs. 5% on one real list of five, and nothing on the others. Not measured alone for a whole job | Not counted | The pilot of a real crawl keeps no words |
-| [Repairs in a load](decisions/repairs-in-a-load.md) | On 64 machines the cores were 8% idle while a death in the merge was repaired, against 73% before on 128. Under a kill every tenth of its time, a job ends in under twice that | Not counted | Never: a load must end while machines fail |
+| [Repairs in a load](decisions/repairs-in-a-load.md) | On 64 machines the cores were 8% idle while a death in the merge was repaired, against 73% before on 128. Under a kill every 5.4 s, a job on 700M links ends in 76 to 100 s | Not counted | Never: a load must end while machines fail |
 | [Saved graphs and changes](decisions/saved-graphs.md) | The next night loads in 23% of the time at 400M links a machine | 542 | No graph is read twice |
 | [A parser for lines of plain numbers](decisions/text-parser.md) | 17 ns a link against 27 | 214 | Parsing is under 5% of a job |
 | [Parquet written by column](decisions/parquet-output.md) | 7.3 bytes a line against 12.0; 1.6 s against 3.5 | 158 | The library's own writer is as fast |

@@ -44,6 +44,18 @@ One run of 10658680: 64 workers of 4 cores, 70B links, `--store`, and the target
 The death at 180 s came 7 s into the merge. The next epoch was back at its tasks after 4.4 s, of which 2.5 went to a replacement's joining. The repair and the rest of the merge then were one step of 50.7 s, in which the cores were 8% idle.
 No death fell in a later stage of the load.
 
+## On one machine
+
+`STORE=1 WORKERS=4 MEMORY=2g SLICES=2500 FILES=8 PARTITIONS=64 ROUNDS=1 DEATHS="scan merge rows partitions" bench/churn/width`, seed 7: 56M links, on four cores of a busy machine. These are single runs, whose scans differed by up to 2 s, and all had the same hash.
+The newer build has other changes too, but without a death it was no quicker here: it loaded in 18.2 s against 17.4.
+
+| Seconds from the death to the end of the load | aa94e8a0 | 3b89927d |
+|---|--:|--:|
+| In the scan | 12.4 | 11.4 |
+| In the merge | 9.6 | 7.1 |
+| While rows are numbered | 7.1 | 5.0 |
+| While partitions are built | 5.1 | 2.4, but the store had the lost ones already |
+
 ## Spare copies
 
 Under a kill every 5.4 s, a job took a fifth longer than with 8e82dd9b. The cause was [spare results](../replaced/spare-results.md), and not the warming of replacements.
