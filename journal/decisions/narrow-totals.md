@@ -34,6 +34,18 @@ On the VMs the loops that it shortens had a larger share, 5.1 s of 20 for mergin
 | A kernel visits a batch's sources in a counted loop, with their positions known | The loop had 78 instructions. Kernels fell from 0.73 to 0.80 of the time of the internal edges to 0.52 to 0.63, in two profiles each |
 | Arrays are made when they are first needed | One wide array in the job, in place of two. The last round now pays for it |
 
+## Other jobs
+
+Seconds in all rounds, with 60M links on two workers of four busy cores, in turn. The outputs were the same. Rounds now include making the arrays, which the step before them did.
+
+| | aa94e8a0 | With these changes |
+|---|---|---|
+| `components` | 1.26, 1.13, 1.15, 1.37, 1.26, 2.06 | 1.52, 1.07, 1.32, 1.40, 1.30, 1.26 |
+| A minimum, as formulas | 3.27, 3.57, 3.05 | 3.27, 3.27, 4.05 |
+| PageRank, as formulas | 0.60, 0.48, 0.54 | 0.62, 0.52, 0.65 |
+
+The noise is larger than any difference, but the last row is slower in each pair. They were not timed on a quiet machine.
+
 ## Not built
 
 - **Bins of 32 bits.** Most changes fit, but a large site's shared list does not, so they need exceptions. About 5% of a round, by estimate.
