@@ -6,8 +6,10 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import tessera.cli.command.Numbers;
@@ -34,6 +36,7 @@ final class Progress {
   private final PrintStream out;
   private final boolean terminal;
   private final Deque<Double> roundSeconds = new ArrayDeque<>();
+  private final Set<String> kernels = new HashSet<>();
   private long round;
   private long expectedRounds;
   private long loggedStep = -1;
@@ -113,9 +116,14 @@ final class Progress {
     return due;
   }
 
-  private String round(Event event) {
+  /** Takes note of a round, and returns its line. */
+  String round(Event event) {
     round = event.get("round").map(Long::parseLong).orElse(0L);
     expectedRounds = event.get("expected_rounds").map(Long::parseLong).orElse(0L);
+    // A new kernel begins another phase, of which earlier rounds say nothing.
+    if (kernels.add(event.get("kernel").orElse(""))) {
+      roundSeconds.clear();
+    }
     roundSeconds.add(event.get("seconds").map(Double::parseDouble).orElse(0.0));
     if (roundSeconds.size() > ROUNDS_IN_ESTIMATE) {
       roundSeconds.remove();

@@ -56,6 +56,22 @@ class ProgressTest {
   }
 
   @Test
+  void roundsOfANewKernelAreNotEstimatedByEarlierOnes() {
+    Progress progress = new Progress(new PrintStream(new ByteArrayOutputStream()), false);
+    String line = "";
+    for (int round = 1; round <= 11; round++) {
+      List<Field> fields =
+          List.of(
+              Field.of("round", round),
+              Field.of("kernel", round < 11 ? "assign" : "label"),
+              Field.of("seconds", round < 11 ? 1.0 : 5.0),
+              Field.of("expected_rounds", 20));
+      line = progress.round(new Event(round, "round", fields));
+    }
+    assertThat(line).contains("Round 11 of 20, about 45 s left");
+  }
+
+  @Test
   void longStepHasABarAndAnEstimate() {
     assertThat(inTerminal(progress -> progress.show(new Status.OpenStep("loading", 1, 25, 5000))))
         .contains("[#####---------------] Loading, step 1: 25%, about 15 s left in this step");
