@@ -24,8 +24,8 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - **Joining:** the first step of an epoch that takes newcomers in took 2 to 5 s on 128 one-core VMs, and once 4 s on one machine. Recoveries now do without a few cold ones; that was not timed there. A new leader underprices moves until it has seen a recovery. The restart with 16 partitions a worker has never run on over 128 workers.
 - **Seen, in 8e82dd9b too:** a worker of 32 threads and 1 GiB fails one of its first few small jobs for lack of memory, since its reused executor grows. `tessera run` without a job printed a stack trace.
 - **Seen once** in [the check of loads, moves and output](measurements/check-of-the-new-load-moves-and-output.md): `status` did not list all workers for a minute after one had been starved.
-- **Spilled tables,** by reading: a batch job delays a drain until its next checkpoint, and an opened piece of a run is checked against its own checksums, not the manifest's. Their limit counts only hashed tables, a manifest lists every piece, and `plan` does not count their disk.
-  Not tried on real processes: a serving job whose disks fill while it spills, and a backup of a spilled job. No fixture holds a spilled checkpoint; make one before format 11 is released.
+- **Spilled tables,** by reading: a batch job delays a drain until its next checkpoint. Their limit counts only hashed tables, and a manifest lists every piece.
+  **Seen once,** in `bench/frontier/many` on one machine with `--memory 400m`: puts failed about a minute after a worker was killed, and the logs were lost. Eleven further kills held. [Two possible causes](decisions/frontier-on-disk.md#what-went-wrong) have been fixed since: a takeover's serial reads, and executors that were ended for their compiler's memory.
 
 ## Progress
 

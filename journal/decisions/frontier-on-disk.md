@@ -44,7 +44,26 @@ Sorting a map in memory then removed the last row.
 
 **It does not hold at any size.** Each sixfold growth of a partition beyond about 100 MB writes a row once more, to five places: 310 bytes for such a URL. Only reading the checkpoint's own files in place of a fifth copy, or compressing blocks, would lower that.
 
-FIGURES
+## Figures
+
+`bench/frontier/run PACKAGE WORK large 32000000 --memory 700m`, whose runs bypass the page cache. These are single runs. Both ran at once on one machine and one disk, beside the `Sums` below.
+
+| Each 8M URLs | On 5 cores | On 18 cores |
+|---|--:|--:|
+| Thousands a second | 105, 107, 83, 88 | 207, 163, 134, 111 |
+| Thousands for a second of the servers' cores | 24, 28, 24, 24 | 24, 26, 24, 21 |
+| Bytes written for each | 641, 822, 829, 1,344 | 596, 790, 834, 1,223 |
+| `GetURLs` at 1,187 pages a second, median and 99th percentile | Cut off by the time limit | 141, 334 ms |
+| Longest wait in a restart of everything | Cut off | 10.7 s |
+
+So the goals of 250 ms and 8 s are missed, and 1,000 bytes holds only on average. The fall in rate on 18 cores was not traced. On four busy cores with the page cache, an earlier commit had 408 ms and 25 s.
+
+URLFrontier 2.6 on RocksDB, built from its source with its own `config.ini`, ran on those four cores with the same client, and both had the page cache. It stored 14,500 URLs for a core-second with one writing thread, and 13,000 with three, up to 4M URLs.
+Tessera, between those two runs, stored 22,400 up to 4M, which includes compiling in all its JVMs, and 29,600 from there to 12M. At a calmer time it stored 34,000 to 37,000 from 8M to 32M.
+
+`Sums` with 60M keys took 27.7, 28.1 and 26.9 s with 600m, and 11.0, 17.9 and 11.3 s with 5g. Before these changes it took 29.3, 26.7 and 24.9 s, and 28.0, 16.4 and 10.4 s. That is too noisy to show a change of 3%.
+An export of 12M URLs took 47 s on the four cores, beside a crawl that it slowed by half.
+
 ## What went wrong
 
 - **Delays after a recovery.** The first clock simply went on from its saved time. A delay whose start still lay ahead, by its grace, then outlasted the term that `FrontierServiceTest` demands. Now the clock jumps to the latest start, and counts what it has skipped.
