@@ -113,6 +113,13 @@ Two testers confirmed the error, and found earlier corrections too weak for hear
 Seed 6008301548 on 1a2f8afe broke `PublishedMeansDurable`, which asked for a copy for each member that had written a shard. Three of five workers were being drained by then, two of them members, and the third member's disk hung.
 The table got two copies, as the reference says of a cluster with two workers that are not drained. A tester confirmed that. As the tester proposed, the invariant now excuses only processes whose drain the leader has recorded, and the same run passes.
 
+Seed 76000000192 on c3728c666 broke `SavedMeansDurable`: a serving job "went back to its store by itself". A read was sent after round 11 was recorded, and was answered from that checkpoint, since the next would have waited for disks.
+The job later went back to the store's copy of round 11, which undid nothing that a client had seen. `AnsweredCalls` took every served call to show a later checkpoint than the one before it.
+It now excepts a query that is answered before another checkpoint is recorded (`AnsweredCallsTest`), and the same run passes.
+
+Few seeds from 76000000000 reach a spare copy: 28 of the first 400 on aa94e8a03, and 21 on c3728c666, where none of the first 60 did. So the test runs 400.
+Compare seeds, not the printed total, of which one long run can make half.
+
 Seeds from 18000000000 have outages: uneven boots, flapping workers, several full disks, the leader's hung disk, a worker without the store, and a store that is down for minutes.
 Those from 19000000000 leave readers with a deposed leader. There about one seed in eight catches the planted bug that breaks `LatestIsNeverStale`, against one in a thousand elsewhere.
 

@@ -166,7 +166,7 @@ public class SimulationTest {
   @Test
   void nothingAcknowledgedIsLostWhileControllersAndSpareCopiesStandIn() {
     long first = Simulation.FIRST_ABSENT_WORKER_SEED;
-    Seeds seeds = Seeds.run(first, first + 59, 5);
+    Seeds seeds = Seeds.run(first, first + SEEDS_OF_ONE_KIND - 1, 5);
 
     assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
     assertThat(seeds.reached())

@@ -18,13 +18,15 @@ import tessera.testkit.world.Observer;
 final class AnsweredCalls implements Observer {
   private record Attempt(Machine client, long id) {}
 
-  private record Sent(String job, long afterCheckpoint, boolean onlyReads) {}
+  private record Sent(String job, long afterCheckpoint, boolean onlyReads, boolean isQuery) {}
 
   private final Cluster cluster;
   private final ToLongFunction<String> recordedCheckpoint;
   private final ObjLongConsumer<String> acknowledged;
   private final Map<Attempt, Sent> open = new HashMap<>();
-  private final Map<String, Long> answeredAfter = new HashMap<>();
+
+  /** For each job, the least id that the latest checkpoint which a client has seen can have. */
+  private final Map<String, Long> shown = new HashMap<>();
 
   /** {@code acknowledged} takes an update's job, and the checkpoint after which it was sent. */
   AnsweredCalls(
@@ -36,9 +38,9 @@ final class AnsweredCalls implements Observer {
     this.recordedCheckpoint = recordedCheckpoint;
   }
 
-  /** Whether a call was served that had been sent only after this checkpoint was recorded. */
+  /** Whether a call was served from a later checkpoint than this. */
   boolean anyIsLaterThan(String job, long checkpoint) {
-    return answeredAfter.getOrDefault(job, 0L) >= checkpoint;
+    return shown.getOrDefault(job, 0L) > checkpoint;
   }
 
   @Override
@@ -51,15 +53,28 @@ final class AnsweredCalls implements Observer {
       open.put(
           new Attempt(from, id),
           new Sent(
-              call.job(), recordedCheckpoint.applyAsLong(call.job()), Permissions.onlyReads(call)));
+              call.job(),
+              recordedCheckpoint.applyAsLong(call.job()),
+              Permissions.onlyReads(call),
+              Permissions.isQuery(call)));
     } else if (message instanceof Message.ClientReply(long id, Reply reply)) {
       Sent call = open.remove(new Attempt(to, id));
       if (call != null && reply instanceof Reply.Served) {
-        answeredAfter.merge(call.job, call.afterCheckpoint, Math::max);
+        shown.merge(call.job, leastCheckpointShownBy(call), Math::max);
         if (!call.onlyReads) {
           acknowledged.accept(call.job, call.afterCheckpoint);
         }
       }
     }
+  }
+
+  /**
+   * A call is served from a checkpoint that follows it. Only a query may be served from the one
+   * before, and is taken to be only if no other has been recorded yet.
+   */
+  private long leastCheckpointShownBy(Sent call) {
+    boolean isFromSame =
+        call.isQuery && recordedCheckpoint.applyAsLong(call.job) == call.afterCheckpoint;
+    return isFromSame ? call.afterCheckpoint : call.afterCheckpoint + 1;
   }
 }
