@@ -117,6 +117,8 @@ Seed 76000000192 on c3728c666 broke `SavedMeansDurable`: a serving job "went bac
 The job later went back to the store's copy of round 11, which undid nothing that a client had seen. `AnsweredCalls` took every served call to show a later checkpoint than the one before it.
 It now excepts a query that is answered before another checkpoint is recorded (`AnsweredCallsTest`), and the same run passes.
 
+Seed 782417300027 on the same commit broke `AcknowledgedSurvivesTwoDisks`. The reply was to a frontier's query, which need not wait for copies, but `AnsweredCalls` knew only the reads of served tables, and took it for an update.
+
 Few seeds from 76000000000 reach a spare copy: 28 of the first 400 on aa94e8a03, and 21 on c3728c666, where none of the first 60 did. So the test runs 400.
 Compare seeds, not the printed total, of which one long run can make half.
 

@@ -61,7 +61,7 @@ final class AnsweredCalls implements Observer {
       Sent call = open.remove(new Attempt(to, id));
       if (call != null && reply instanceof Reply.Served) {
         shown.merge(call.job, leastCheckpointShownBy(call), Math::max);
-        if (!call.onlyReads) {
+        if (!call.onlyReads && !call.isQuery) {
           acknowledged.accept(call.job, call.afterCheckpoint);
         }
       }

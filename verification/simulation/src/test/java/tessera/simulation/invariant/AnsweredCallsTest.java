@@ -3,7 +3,9 @@ package tessera.simulation.invariant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import tessera.api.ServedTable;
@@ -28,7 +30,9 @@ class AnsweredCallsTest {
   private final Cluster cluster =
       new Cluster(world, new ClusterShape(3, 1, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
   private long recorded = FIRST;
-  private final AnsweredCalls answered = new AnsweredCalls(cluster, _ -> recorded, (_, _) -> {});
+  private final List<Long> acknowledgedAfter = new ArrayList<>();
+  private final AnsweredCalls answered =
+      new AnsweredCalls(cluster, _ -> recorded, (_, after) -> acknowledgedAfter.add(after));
 
   @Test
   void queryWithoutANewCheckpointShowsTheOneBeforeIt() {
@@ -59,12 +63,24 @@ class AnsweredCallsTest {
     assertThat(answered.anyIsLaterThan(JOB, FIRST)).isTrue();
   }
 
+  @Test
+  void callToAJobsOwnServiceIsAnUpdateUnlessItIsSentAsAQuery() {
+    List<byte[]> requests = List.of(new byte[1]);
+    serve(new Request.Call(JOB, Optional.empty(), "own", requests, /* isQuery= */ true), FIRST);
+    assertThat(acknowledgedAfter).isEmpty();
+
+    serve(new Request.Call(JOB, "own", requests), FIRST + 1);
+    assertThat(acknowledgedAfter).containsExactly(FIRST);
+  }
+
   private void serve(TableRequest request, long recordedAtReply) {
+    List<byte[]> requests = List.of(TableRequest.CODEC.encode(request));
+    serve(new Request.Call(JOB, ServedTable.serviceName("counts"), requests), recordedAtReply);
+  }
+
+  private void serve(Request.Call call, long recordedAtReply) {
     Machine leader = cluster.controllers().getFirst();
     Machine client = cluster.controllers().getLast();
-    var call =
-        new Request.Call(
-            JOB, ServedTable.serviceName("counts"), List.of(TableRequest.CODEC.encode(request)));
     answered.sent(client, leader, Frames.head(new Message.ClientRequest(1, call)));
     recorded = recordedAtReply;
     answered.sent(
