@@ -60,8 +60,9 @@ class BundledJobsIT {
 
   @Test
   void reportedSumsHaveTheSameBitsHoweverTheWorkIsDivided() throws Exception {
+    // Ten rounds, and the pass that writes the labels.
     String kmeans = "kmeans --k 9 --input generated:vectors?count=20K&dimensions=21";
-    assertThat(reported("cost", kmeans, 1)).hasSize(10).isEqualTo(reported("cost", kmeans, 7));
+    assertThat(reported("cost", kmeans, 1)).hasSize(11).isEqualTo(reported("cost", kmeans, 7));
 
     Path earlier = Files.createDirectory(work.resolve("earlier"));
     Files.writeString(earlier.resolve("a"), "1 0.5\n");
