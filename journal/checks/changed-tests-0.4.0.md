@@ -1,0 +1,41 @@
+# Changed tests in 0.4.0
+
+This is an independent check of every test, case and simulator check that changed or went between aa94e8a03 and 57c48dbf9.
+Each change was read beside its earlier form. A test was run only where its row says so.
+
+## Weaker
+
+| Test | How | To make it as strict |
+|---|---|---|
+| `loadThatIsInterruptedAgainAndAgainComesToLoseNothing`, moved from `StagesTest` to `RepairsTest` | It no longer checks the answer. It has 30 deaths for 40, and asks that one of two early deaths costs work, where it asked that of each. The bound on later deaths is the same eighth of a share, and it now runs a whole cluster | Compare `linksOf` with a calm run. Tried: both have 42,400 links, each early death costs work, and none does from the fifth on |
+| `RowBlocksTest.blockIsReadRowByRowBetweenAnyRows` | It lost the bound on a piece's size, since a block is no longer read in pieces. It compares the contents as before, and also the degrees | Nothing |
+| `SavedMeansDurable`, through `AnsweredCalls` | A job may now go back to the store's copy of a checkpoint after a query was answered with no later one recorded. That is right, since such a query reads that checkpoint. For updates, stamps and earlier checkpoints the condition is the same. It trusts the product that the query saw nothing unsaved | Nothing: the old form was wrong. The workloads' checks of values must catch a read of unsaved data |
+| `AcknowledgedSurvivesTwoDisks`, through `AnsweredCalls` | A call that is sent as a query no longer counts as an acknowledged update. That is right: the frontier marks only its reads so. It trusts that mark, as the product does | Nothing: the old form was wrong |
+
+## Fault tests whose timing or workload changed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `StoredLoadTest.loadThatIsDoneAgainCountsAsLost` | Five deaths within the load replace one at 70% of the job's time until it is loaded | Stricter, with the same bound. The old form was run and fails: its death now comes before the job starts, which then rightly waits for a sixth worker. Given one, it ends. The new form passes |
+| `RecordsInStoreTest.ofTwoSetsOfEmptyControllersThatImportAtOnceOneGoesOn` | Stalled listings bring the race about, in place of a slow store | As strict, with the same assertions. The old form was run and fails only because the two no longer tie. Its other assertions hold. The new form passes |
+| `SimulationTest.nothingAcknowledgedIsLostWhileControllersAndSpareCopiesStandIn` | 400 seeds for 60, after none of the 60 reached a spare copy | Stricter about failures, since the 60 are among them. The demand to reach a spare copy is easier to meet: 21 of the 400 do, and 28 did, by the author's count. Not run |
+| `BundledJobs` | Six crawls join the 18 jobs | Broader, but a seed that draws one of these jobs may now draw another. Whether the seeds that `SimulationTest` pins still reach their old bugs was not checked |
+| `LostClusterRun`, `RisingValues` | A replaced cluster may lose its store, and its reads are no longer excused then | Stricter |
+| `MovesTest.workerThatIsStarvedDuringTheSetUpOfAMoveHandsItsPartitionsOver`, `ServingOutageTest` | They showed known bugs, and now require the fixes under the same faults | Stricter. The first allows one move or two, and no recovery |
+
+## As strict, or stricter
+
+| Test | Change |
+|---|---|
+| `PlantedBugsTest` | Two patches follow their code, four are new, and none went. The limits on seeds are the same. All six were run, and are caught within 150 seeds |
+| `ReadAheadTest` | Rewritten for fetches in the background. Each old property is still asserted |
+| `StagesTest` | One test allows two steps where it allowed three. `loadThatOnlyGainsWorkersCopiesNothing` moved to `RepairsTest`, where it counts requests for copies |
+| `ThreadedWorkers`, `FakeSteps` | A worker that must wait lets the next one run. `ThreadedWorkers` finishes a step only once all have run it, as a cluster does |
+| `RankHeapTest` | Its one test is in `RankedUrlsTest`, with the same values |
+| `erasedClusterWithoutTheMountOfItsStoreWaitsForIt`, `RunMergerTest`, `SharedOutputTest`, `SlowHoldersTest`, `ForwardingTest` | They keep their old cases, and have more |
+| `ArchitectureTest` | The simulator may now depend on the frontier, for its new workload. No rule for the product changed |
+| `limits.rows` | Three accepted misreadings became narrower. Their old inputs, or like ones, are refusals in `binding.rows` |
+| `PlainTextLinesTest` | One form, tabs in a file without a suffix, now begins with URLs. Its lines are random as before, but no longer follow plain words |
+| The other input tests, `SameAnswerTest`, and two cases about `--help` | They gained `--no-header`, or an id such as `a/` for `a`. Their assertions are the same. Where the option is given, they no longer show what is bound without it |
+
+No other invariant changed. The other changes only add tests, or follow a signature. The results of earlier checks moved to this folder.
