@@ -371,8 +371,13 @@ class JobProcessesTest {
 
     keepAndMakeGarbage(Map.of("small", 6 * GIB, "large", 3 * GIB), 25);
 
-    assertThat(small.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
     assertThat(large.state()).isEqualTo(JobState.RUNNING);
+    // Both come to need over half of the memory. If the large one asks first, the other waits.
+    if (small.state() == JobState.WAITING) {
+      large.cancel();
+      keepAndMakeGarbage(Map.of("small", 6 * GIB), 10);
+    }
+    assertThat(small.failure().map(Failure::kind)).contains(Failure.Kind.MEMORY);
   }
 
   /** A job that has come to keep more than an equal share. */

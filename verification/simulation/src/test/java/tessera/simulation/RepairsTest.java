@@ -107,6 +107,8 @@ class RepairsTest {
       zipped.write(lines(40_000, -1));
     }
     files.put(LINKS + "/long.csv.gz", whole.toByteArray());
+    long links = linksOf(run("numbers", false, 0, () -> {}));
+    readersOfLongFile.clear();
     List<Integer> parsedAtDeaths = new ArrayList<>();
     List<Integer> requestsAtDeaths = new ArrayList<>();
     Random random = new Random(1);
@@ -122,16 +124,18 @@ class RepairsTest {
           cluster.addWorker();
         };
 
-    run(
-        "numbers",
-        false,
-        1,
-        () -> {
-          for (int death = 0; death < 30; death++) {
-            cluster.world().eventQueue().after((8 + 4L * death) * SECOND, replaceOne);
-          }
-        });
+    SingleJobRun.Ending ending =
+        run(
+            "numbers",
+            false,
+            1,
+            () -> {
+              for (int death = 0; death < 30; death++) {
+                cluster.world().eventQueue().after((8 + 4L * death) * SECOND, replaceOne);
+              }
+            });
 
+    assertThat(linksOf(ending)).isEqualTo(links);
     assertThat(parsedAtDeaths).hasSize(30);
     assertThat(requestsAtDeaths.subList(0, 3)).containsOnly(0);
     assertThat(parsedAtDeaths.get(2)).isGreaterThan(parsedAtDeaths.getFirst());
