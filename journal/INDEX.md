@@ -18,6 +18,7 @@ This page is written by journal/make-index.
 - [Checkpoints beside slow machines and rounds](decisions/checkpoints-beside-rounds.md)
 - [Bounding what a client can make a server hold](decisions/client-limits.md)
 - [How a client finds the leader](decisions/client.md)
+- [The coding, sorting and merging of runs of names](decisions/coding-of-runs.md)
 - [Components and paths on deep graphs](decisions/components-and-paths.md)
 - [Confirming after the store](decisions/confirming-after-the-store.md)
 - [A quorum constraint for five, and why four cannot go on after a loss of power](decisions/constraints-of-five.md)
@@ -41,9 +42,11 @@ This page is written by journal/make-index.
 - [Formulas, compiled onto `sendAlong`](decisions/formulas.md)
 - [Names travel during the scan](decisions/forwarding.md)
 - [A serving job's older files get a fourth copy](decisions/fourth-copy.md)
+- [From the merge of names to the first round](decisions/from-the-merge-to-the-rounds.md)
 - [Serving the whole URLFrontier API](decisions/frontier-api.md)
 - [A frontier's stored queues are converted once](decisions/frontier-conversion.md)
 - [How the frontier lays out 100M URLs](decisions/frontier-layout.md)
+- [The frontier keeps its hosts and dates in its tables](decisions/frontier-on-disk.md)
 - [Frontier commands that arrive twice, or are answered late](decisions/frontier-retries.md)
 - [Gathering neighbours, and vectors along edges](decisions/graph-jobs.md)
 - [The fixed cost of a round](decisions/hand-offs.md)
@@ -61,6 +64,7 @@ This page is written by journal/make-index.
 - [Kept graphs](decisions/kept-graphs.md)
 - [K-means that is fast, and gives the same bits everywhere](decisions/kmeans-arithmetic.md)
 - [K-means with its model in tables, and a filter in 16 bits](decisions/kmeans-at-large-k.md)
+- [K-means on a sample, with streamed labels](decisions/kmeans-on-a-sample.md)
 - [A leader that may lack records waits for every known worker](decisions/known-disks.md)
 - [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
 - [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
@@ -79,6 +83,7 @@ This page is written by journal/make-index.
 - [Moves: kept tables, fetching ahead, and balance](decisions/moves.md)
 - [Names as Parquet pages, near their writer](decisions/names-as-pages.md)
 - [Names in buckets: numbering text ids as repeatable tasks](decisions/names-in-buckets.md)
+- [Narrow totals](decisions/narrow-totals.md)
 - [The network, the loop and the credentials](decisions/network-and-loop.md)
 - [A graph remembers that it was normalized](decisions/normalized-graphs.md)
 - [Object stores as teams run them](decisions/object-stores.md)
@@ -99,11 +104,14 @@ This page is written by journal/make-index.
 - [`--overwrite` removes only what a job wrote](decisions/overwrite.md)
 - [Parquet by column, and numbers by the JDK](decisions/parquet-output.md)
 - [Built partitions as files](decisions/partition-files.md)
+- [The critical path of a recovery and of a move](decisions/path-of-a-recovery.md)
 - [Which version of a table a job reads](decisions/pinned-tables.md)
 - [Plain updates, and the other operations on tables](decisions/plain-updates.md)
+- [Predicted changes](decisions/predicted-changes.md)
 - [What is known of a copy](decisions/presence-of-copies.md)
 - [Published tables](decisions/published-tables.md)
 - [Looking after saved data when its job is not running](decisions/re-replication.md)
+- [Reads outlast the store by a lease of 30 s](decisions/read-lease.md)
 - [Read the store's copy before turning to it](decisions/reading-the-store-first.md)
 - [A read shows nothing that the store could not give back](decisions/reads-ahead-of-the-records.md)
 - [Recording what a job reads and writes](decisions/reads-and-writes.md)
@@ -113,8 +121,10 @@ This page is written by journal/make-index.
 - [Relays: combining, and when to use them](decisions/relays.md)
 - [Releasing, and documents for outsiders](decisions/release.md)
 - [A URL remembers completions for a day, and fails sooner than forget](decisions/remembered-completions.md)
+- [Repairs in a load](decisions/repairs-in-a-load.md)
 - [Rounds that workers repeat by themselves](decisions/repeated-rounds.md)
 - [Heaps are reserved, and not lent](decisions/reserved-heaps.md)
+- [The rounds at the target: what is moved, saved and read](decisions/rounds-at-the-target.md)
 - [Rows, filters and groups in the edge readers](decisions/rows-and-filters.md)
 - [Rows, and a partition's own data](decisions/rows-and-own-data.md)
 - [Rows travel in large pieces](decisions/rows-in-large-pieces.md)
@@ -134,7 +144,6 @@ This page is written by journal/make-index.
 - [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
 - [One load: sorted rows in local files](decisions/sorted-rows.md)
 - [Hashed tables spill to sorted runs](decisions/sorted-runs.md)
-- [Spare results for a load that keeps losing workers](replaced/spare-results.md)
 - [The speed of URLs, from compressed bytes to Parquet](decisions/speed-of-urls.md)
 - [Why a split that is read where it lies still opened new paths](decisions/split-boundaries.md)
 - [Starting and stopping a local cluster](decisions/start-up.md)
@@ -196,6 +205,7 @@ This page is written by journal/make-index.
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
+- [Vectors and a frontier on many machines](measurements/vectors-and-frontier-on-many-machines.md)
 - [What a byte costs on real machines](measurements/what-a-byte-costs.md)
 - [Where the main job's time goes](measurements/where-the-time-goes.md)
 
@@ -224,6 +234,7 @@ This page is written by journal/make-index.
 - [Part of the check, on c9cf7c36](checks/c9cf7c36.md)
 - [Changed fault tests in 0.2.0](checks/changed-tests-0.2.0.md)
 - [Changed tests in 0.3.0](checks/changed-tests-0.3.0.md)
+- [Changed tests in 0.4.0](checks/changed-tests-0.4.0.md)
 - [Independent checks of d27a8df6, and of the fixes that followed](checks/d27a8df6.md)
 - [The whole check, on e0dbc5b0](checks/e0dbc5b0.md)
 - [The whole check, on e56b040f](checks/e56b040f.md)
@@ -242,6 +253,7 @@ This page is written by journal/make-index.
 - [Loading on uneven machines](replaced/loading-on-uneven-machines.md)
 - [The main job's bottlenecks, in the order found](replaced/pagerank-bottlenecks.md)
 - [Foreseeing memory](replaced/plan.md)
+- [Spare results for a load that keeps losing workers](replaced/spare-results.md)
 - [Text ids at full size: waves, and a replica of each shard](replaced/text-ids-in-waves.md)
 - [URLs as ids](replaced/text-ids.md)
 - [Uneven machines, and links that stay where they were read](replaced/uneven-machines.md)
@@ -545,6 +557,7 @@ This page is written by journal/make-index.
 - [A repeated completion undid a later one](bugs/frontier/frontier-repeat-undoes-later-completion.md)
 - [A repeat with its metadata in another order was taken as new](bugs/frontier/frontier-repeat-with-reordered-metadata.md)
 - [Two frontiers with one submission number had one gateway](bugs/frontier/frontiers-with-one-submission-share-a-gateway.md)
+- [A full frontier stopped serving](bugs/frontier/full-frontier-stops-serving.md)
 - [A gateway never took up a renewed certificate](bugs/frontier/gateway-keeps-an-old-certificate.md)
 - [A gateway that was cut off did not learn that its crawler had left](bugs/frontier/gateway-misses-that-crawler-left.md)
 - [A frontier setting that was given up could displace a later one](bugs/frontier/given-up-setting-displaces-a-later-one.md)
@@ -834,13 +847,16 @@ This page is written by journal/make-index.
 - [A formula lost small sums beside a large one](bugs/model/formula-loses-small-sums-beside-a-large-one.md)
 - [`forEachChanged` visited the unchanged entries of a kept table](bugs/model/kept-table-shows-unchanged-entries.md)
 - [A kernel's argument leaked between partitions](bugs/model/kernel-argument-leaks-between-partitions.md)
+- [A few new vectors could not be assigned to trained centroids](bugs/model/kmeans-cannot-assign-fewer-vectors-than-centroids.md)
 - [The cost that k-means reports varied in its last digit](bugs/model/kmeans-cost-varies-in-last-digit.md)
 - [k-means crashed on vectors in a struct](bugs/model/kmeans-crashes-on-vector-in-struct.md)
 - [The sums of k-means outgrew a message](bugs/model/kmeans-fails-on-widely-spread-values.md)
 - [A long vector could not be read from another worker](bugs/model/long-vector-cannot-be-read-remotely.md)
 - [A loop's state differed after a recovery](bugs/model/loop-state-differs-after-recovery.md)
 - [Neighbours of an empty graph failed the job](bugs/model/neighbours-of-empty-built-graph-fail-job.md)
+- [With probes, one group took most centroids](bugs/model/one-group-takes-most-centroids.md)
 - [`--start` took a tiny rank for a missing one](bugs/model/pagerank-start-revives-untrusted-pages.md)
+- [The plan of k-means left out the memory of each vector](bugs/model/plan-leaves-out-the-memory-of-each-vector.md)
 - [Updates were refused, and yet were in the output](bugs/model/refused-update-counts-when-serving-job-ends.md)
 - [`restore --jar` took `ByteSlice.CODEC` for the hand-written codec that it replaced](bugs/model/restore-jar-takes-a-built-in-codec-for-a-hand-written-one.md)
 - [`restore --jar` accepted codecs that it could not compare](bugs/model/restore-jar-with-other-codec-swaps-values.md)
