@@ -119,6 +119,9 @@ It now excepts a query that is answered before another checkpoint is recorded (`
 
 Seed 782417300027 on the same commit broke `AcknowledgedSurvivesTwoDisks`. The reply was to a frontier's query, which need not wait for copies, but `AnsweredCalls` knew only the reads of served tables, and took it for an update.
 
+Seed 56417300089 on that commit broke `JobsFinish`, and was a bug. A task of a repair met a full disk, while the worker's other thread waited for its result. A step reports a failure only once all its threads have ended,
+so the job hung. A thread of `RunStep` that fails now ends the others' wait, and the same run leaves that worker out and finishes.
+
 Few seeds from 76000000000 reach a spare copy: 28 of the first 400 on aa94e8a03, and 21 on c3728c666, where none of the first 60 did. So the test runs 400.
 Compare seeds, not the printed total, of which one long run can make half.
 

@@ -270,6 +270,11 @@ public class SimulationTest {
   }
 
   @Test
+  void fullDiskFailsAStepWhoseOtherThreadAwaitsTheFailedTask() {
+    assertThat(Simulation.run(56_417_300_089L).failure()).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     LongStream.rangeClosed(1, 100)
         .parallel()

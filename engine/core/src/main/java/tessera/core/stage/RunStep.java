@@ -115,21 +115,12 @@ final class RunStep implements Step {
       threads.forEach(
           width,
           (thread, item) -> {
-            costs.begin(thread.nowNanos());
-            clock = thread::nowNanos;
-            for (Collector each : item == 0 ? lastCollectors : List.<Collector>of()) {
-              each.sweep(thread);
-            }
-            Shift shift = new Shift(thread);
-            shift.runTasks(item < MAX_WATCHERS);
-            int left = claiming.decrementAndGet();
-            // A sweep after the last task would only hold the step up.
-            if (left <= 1) {
-              collectors.forEach(each -> each.ifPresent(Collector::stop));
-              lastCollectors.forEach(Collector::stop);
-            }
-            if (left < MAX_WATCHERS) {
-              shift.backUp();
+            try {
+              work(thread, item, claiming);
+            } catch (Throwable thrown) {
+              // It is reported once all threads have ended, and some may await this one's results.
+              sources.add(newsOf(List.of(), /* failed= */ true));
+              throw thrown;
             }
           });
     } finally {
@@ -140,6 +131,25 @@ final class RunStep implements Step {
       inSequel = true;
       sequel.get().work().run(threads);
       inSequel = false;
+    }
+  }
+
+  private void work(TaskThread thread, int item, AtomicInteger claiming) throws IOException {
+    costs.begin(thread.nowNanos());
+    clock = thread::nowNanos;
+    for (Collector each : item == 0 ? lastCollectors : List.<Collector>of()) {
+      each.sweep(thread);
+    }
+    Shift shift = new Shift(thread);
+    shift.runTasks(item < MAX_WATCHERS);
+    int left = claiming.decrementAndGet();
+    // A sweep after the last task would only hold the step up.
+    if (left <= 1) {
+      collectors.forEach(each -> each.ifPresent(Collector::stop));
+      lastCollectors.forEach(Collector::stop);
+    }
+    if (left < MAX_WATCHERS) {
+      shift.backUp();
     }
   }
 
