@@ -7,3 +7,33 @@ Date: 2027-01-10. Status: standing.
 1. Do a million centroids of 768 dimensions fit on workers of 16 GiB?
 2. Do 900M vectors get sound labels for k = 65,536, from files to files, through a worker's death?
 3. Does a frontier keep its rate as it grows to hundreds of millions of URLs, and lose none with a worker's disk?
+
+All three are single runs of 3ce3f153 on shared VMs.
+
+## 900M vectors
+
+`products.parquet:900M+death` in the rig: 128 int8 dimensions from Parquet on HDFS, a sample of 16M and 16 probes, on 24 workers of 4 cores. The input was written beforehand.
+
+| Load | A round of training | Labelling a tenth | A silent death in round 15 | All |
+|--:|--:|--:|--:|--:|
+| 98 s | 8 s | 50 to 65 s | 35 s to recover | **807 s,** or 21.5 core-hours |
+
+Each id has one label, and no distance was wrong. Of 10,025 sampled vectors 9,912 have their nearest centroid, and their cost is 0.5% above an exact search's. No run without the death was made to compare bits with. A worker held 3.7 GB.
+
+*A wrong guess:* one machine had labelled a vector in 20 µs of a core, and these took 54. So the case's 700 s were too few, and the rig's head was paused until the job had ended.
+
+## A million centroids
+
+`million` in the rig: 8M vectors of 768 dimensions, on the same workers. Both rounds of training ended, in 149 s each, with 10.7 GB for the median worker and 11.6 for the fullest.
+The case's 400 s then ran out while the labels were written, so **the job did not finish, and its answer is unchecked.**
+
+## The frontier
+
+`bench/frontier/many` on 16 workers of 2 cores, with one client. It was ended at 140M of its 400M URLs, so its last checks did not run.
+
+| Millions of URLs | 20 | 40 | 60 | 80 | 100 | 120 | 140 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Thousands a second | 192 | 148 | 93 | 106 | 108 | 96 | 82 |
+| Longest stall, seconds | 0.9 | 1.6 | **39.8** | 1.5 | 1.5 | 1.4 | **12.5** |
+
+A worker and its disk were lost at about 55M. The count of stored URLs was exact at every step. **The rate is not kept,** and the death stalled the client for 40 s. No fault was injected at the second stall.

@@ -31,6 +31,7 @@ aa94e8a0 on eight workers, with 750M links each. These are the core-seconds of o
 |---|---|
 | **HDFS is read ahead,** by the ranges that S3 uses. The window grows from 1 to 32 MiB, so a sample wastes little | The scan's cores waited for data for 5% of it, where they waited for 13% on eight machines and 8% at the target. Those were other machines. Not timed in turn |
 | **A large heap's young generation is capped** at 160 MiB a thread | The median worker held 9.8 GB, for 12.1. The same run had other changes, but before it a worker with 0.58 of a share had filled its heap too |
+| **A large heap grows until a fifth of it is free,** and not two fifths | With `--store` and faults the median worker held 10.6 GB, for 12.0 on other machines. Other changes came with it |
 | **A finished job's heap is collected a second later** | The collection came while timers still led to the job's 7 GB, and the next job then took 12.4 GB. Not run on machines |
 | **A slow holder's names come from the store** (`StoredNames`), once it has kept a reader waiting for half a second | See below |
 
