@@ -223,6 +223,7 @@ This page is written by journal/make-index.
 - [An independent check, up to 684ca036](checks/684ca036.md)
 - [An independent check, up to 6d8d5455](checks/6d8d5455.md)
 - [`nights_under_load` on three cores of its own, on 705956eb](checks/705956eb-nights.md)
+- [An independent check of 706632cf9](checks/706632cf9.md)
 - [The independent check of 79020be4](checks/79020be4.md)
 - [Independent checks of 83fa6cce, and of the fixes that followed](checks/83fa6cce.md)
 - [The independent check of 896ad8a1](checks/896ad8a1.md)
