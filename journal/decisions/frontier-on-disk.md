@@ -73,6 +73,47 @@ An export of 12M URLs took 47 s on the four cores, beside a crawl that it slowed
 - **Executors were ended for 1 to 3 MB too much,** and with `--memory 400m` the case of a full frontier failed so. They take 150 MB beside the heap, and the compiler adds up to 49 MB for a moment, where 193 were allowed. A serving job now keeps 48 MiB more of its budget for that. The table above is from before.
 - **An opened piece was checked only against itself.** The manifest's checksum can be worked out from those of the blocks, so it is now compared with no further read.
 
+## A death during a bulk load
+
+**At a crawl's pace the stall is still short.** `TESSERA_HEAP=4g bench/frontier/run PACKAGE WORK stall`, with 32M URLs on four workers, gave 1.85 s and `lost_seconds=1.72`. The disks held 10.7 GB, where they had 8.0.
+That is one run of c3728c66, on eight cores of a very busy machine.
+
+**At full speed it is not.** One run filled a frontier on 16 VMs of 2 cores, and killed a worker with its disk at about 55M URLs. Puts stalled for 39.8 s, and `lost_seconds` said 22.5.
+
+| Millions of URLs | 20 | 40 | 60 | 80 | 100 | 120 | 140 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Thousands a second, over the last 20M | 192 | 148 | 93 | 106 | 108 | 96 | 82 |
+| Longest stall, s | 0.9 | 1.6 | 39.8 | 1.5 | 1.5 | 1.4 | 12.5 |
+
+**The 40 s was a repair.** Rounds ran again after 2.5 s. The leader's log then has 152 files repaired in 37.5 s, where the backlog without [a fourth copy](fourth-copy.md) should have had 16 for each set of holders.
+`FileCopier` fetches one segment for each round trip, and one file at a time, and all files of a set of holders go to the same worker. A file has about 44 live segments, of 19 KB on average. So the same loop makes fourth copies lag and makes the repair slow.
+Those sizes are from nine workers on one machine, where a segment took 1.5 to 2 ms and each fourth holder was busy for 35 to 48 s of a minute. They still kept up, and the stall was 3.2 to 3.8 s. The 40 s was not reproduced, and the VMs' time for a segment was not logged.
+
+No fourth copy is made within 10 s of a change of workers. On the nine workers that left 320 files and 450 MB without one, so a second death soon after would cost more.
+
+**`lost_seconds` was cut off.** The event is sent 20 s after the recovery at the latest (`Downtime.LONGEST_REPORT_DELAY`), and 2.5 + 20 is 22.5.
+
+**The 12.5 s was a move.** One VM's threads got 34% of the time that they asked for, and leaving it out took 11.3 s. It rejoined, and three more moves took 4.7 to 5.6 s each, nearly all in that worker's restore.
+
+**The rate most likely falls with the manifest's size.** It had begun to fall before the death. A manifest is written whole, in chunks of 128 KiB that each wait for ZooKeeper's quorum. That happens for each checkpoint, and up to three more times a second to record fourth copies.
+By the names of its snapshots, ZooKeeper took 57 to 80 transactions a second throughout, nearly all of them full chunks. A round took 16 of them on average before the death and 26 after, and carried 33,000 to 38,000 URLs.
+The leader's event loop used 61% of a core. In three of six stacks it was sorting every segment for `SpareCopies`, and in one it was encoding the manifest. The writes' own time was not measured, so this is an inference.
+
+**[A patch](../prototypes/bulk-load/fourth-copies.diff) that is not applied** has these changes, and a mode `bulk` for the benchmark. It changes no rule about how many copies an acknowledgement needs.
+
+| Change | Without | With |
+|---|--:|--:|
+| Neighbouring segments are read together: a fourth holder's seconds for 23,000 segments, one run each | 35 to 48 | 10 to 11 |
+| Fourth copies are recorded with the next checkpoint: ZooKeeper's transactions for 12M URLs, to within a log file | 2,106, 2,158 | 1,229, 946 |
+| `SpareCopies` sorts only the segments of files that lack a copy | | Not measured |
+| `lost_seconds` waits while a repair advances | Cut off | Within 2 s, in the simulator |
+| All four: longest stall, s | 3.8, 3.4 | 3.6, 3.2 |
+| All four: thousands of URLs a second, from 6M to 9M | 183, 171 | 177, 197 |
+
+Those are runs of `WORKERS=9 THREADS=2 TESSERA_HEAP=600m bench/frontier/run PACKAGE WORK bulk 12000000 --memory 700m`, in turn, on six or eight busy cores. The second row had all four changes too.
+On one machine the stall and the rate did not change beyond the noise, so only a run on VMs can show whether the patch cures either. It passed the simulator's tests of copies, drains and serving jobs, and 240 seeds.
+The full tests, `PlantedBugsTest` and the fault scenarios have not run with it. The rate will still fall until a checkpoint writes only its changes to the manifest.
+
 ## What stands in the way
 
 - A restart is mostly the start of its JVMs, and then the replay of the recent writes, which are now larger.
