@@ -204,6 +204,7 @@ This page is written by journal/make-index.
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
+- [The target's first runs under faults](measurements/the-target-at-8bd404e9.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
 - [Vectors and a frontier on many machines](measurements/vectors-and-frontier-on-many-machines.md)
 - [What a byte costs on real machines](measurements/what-a-byte-costs.md)

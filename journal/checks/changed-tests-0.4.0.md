@@ -39,3 +39,9 @@ Each change was read beside its earlier form. A test was run only where its row 
 | The other input tests, `SameAnswerTest`, and two cases about `--help` | They gained `--no-header`, or an id such as `a/` for `a`. Their assertions are the same. Where the option is given, they no longer show what is bound without it |
 
 No other invariant changed. The other changes only add tests, or follow a signature. The results of earlier checks moved to this folder.
+
+## After that check
+
+- `RepairsTest.loadThatIsInterruptedAgainAndAgainComesToLoseNothing` compares its links with a calm run again.
+- `JobProcessesTest.jobThatLeaksBesideALargeOneFailsAlone` depended on which of two growing jobs asked first for over half of the memory. It now lets the leaking job wait, as the manual does. A second reader found it slightly weaker: in that order, the large job is cancelled before the other fails.
+- `BundledJobsIT` compares eleven costs of k-means for ten, since the last pass now reports one.

@@ -53,7 +53,7 @@ The cores computed for 35%, sent for 19%, lost 9% to their hosts and were idle f
 
 ## What stands in the way
 
-1. **A death while partitions are built** still costs about 50 s. No stage finished in that time, so the table above has nothing on it; the workers' logs of steps would.
+1. **A death while partitions are built** still costs about 50 s. The step had run for 21 s, and ran for 46 more after the death, where it takes 36 in all. Then another epoch began, with no fault. A step that does not finish logs nothing, so the cause is unknown.
 2. **The rounds' tail.** The median worker needs 22 s and the last 53. Their bytes fell to a third, and their time hardly changed, since [another worker is last in each round](../decisions/rounds-at-the-target.md), when its host takes its processor. Only work that can move within a round would help.
 3. **The scan's processor time.** It is 39% of the job, with idle cores for 8%. zstd of the input is over a quarter of its work, and [no Java loop has 5%](../decisions/coding-of-runs.md).
 4. **A move that is not prepared.** Without a store, the rows of a worker with a slow disk were built again while all waited for 24 s.
