@@ -8,7 +8,7 @@ Date: 2027-01-10. Status: standing.
 2. Do 900M vectors get sound labels for k = 65,536, from files to files, through a worker's death?
 3. Does a frontier keep its rate as it grows to hundreds of millions of URLs, and lose none with a worker's disk?
 
-All three are single runs of 3ce3f153 on shared VMs.
+All are single runs on shared VMs, of 3ce3f153 unless another build is named.
 
 ## 900M vectors
 
@@ -24,8 +24,10 @@ Each id has one label, and no distance was wrong. Of 10,025 sampled vectors 9,91
 
 ## A million centroids
 
-`million` in the rig: 8M vectors of 768 dimensions, on the same workers. Both rounds of training ended, in 149 s each, with 10.7 GB for the median worker and 11.6 for the fullest.
-The case's 400 s then ran out while the labels were written, so **the job did not finish, and its answer is unchecked.**
+`million` in the rig: two rounds on a sample of 4M, and the labels of 8M vectors of 768 dimensions, on 24 workers of 4 cores. **It took 342 s with 706632cf, and the fullest worker held 10.3 GB.**
+Each id has one label, and the labels use as many clusters as the job reported, 1,020,483. Nothing checked that they are the nearest: the rig's digest fails on a file of centroids of over 2 GiB.
+
+A first run, of 3ce3f153 on other VMs, held up to 11.6 GB and took 149 s a round, for 94. Its 400 s ran out while the labels were written.
 
 ## The frontier
 
