@@ -53,7 +53,7 @@ class Faults:
     def notice(self, workers, erased=False):
         """SIGTERM, in force once they have exited.
 
-        If erased, they return with empty disks, unless the grace ran out. That excuses no loss.
+        If erased, they return with empty disks, unless the grace ran out. That permits no loss.
         """
         with self._recorded("notice", workers) as fields:
             start = now()

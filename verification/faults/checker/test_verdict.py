@@ -224,7 +224,7 @@ class Verdict(unittest.TestCase):
     def test_a_good_record_passes(self):
         self.assertEqual(broken_promises({}), set())
 
-    def test_three_lost_disks_excuse_a_lost_checkpoint(self):
+    def test_three_lost_disks_permit_a_lost_checkpoint(self):
         lost = {"blackout": {"damage": "empty"}, "recovery": {"event": "checkpoint_lost"}}
         self.assertEqual(broken_promises({**lost, "paused": None}), set())
 

@@ -40,7 +40,7 @@ def _check_events(events, faults, beyond):
                 saved, survives = event["round"], event.get("survives_lost_disks", math.inf)
                 saved_at = event["end"]
             case "checkpoint_lost" | "note" if _goes_back_to(event) < saved:
-                # What was over before a checkpoint was written is no excuse for losing it.
+                # What was over before a checkpoint was written does not permit its loss.
                 since = [each for each in faults if each["end"] > saved_at - SECONDS_TO_START_AGAIN]
                 if not beyond and len(_workers_away(since, event["end"])) <= survives:
                     yield "saved-means-saved", f"it should survive {survives} lost disks: {event}"

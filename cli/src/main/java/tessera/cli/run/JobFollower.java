@@ -29,7 +29,7 @@ final class JobFollower {
   private final String job;
   private final Progress progress;
   private final Supplier<Optional<String>> collapse;
-  private String lastExcuse = "";
+  private String lastWaitReason = "";
 
   /** {@code collapse} says why the cluster will never answer again, once that is so. */
   JobFollower(
@@ -86,7 +86,10 @@ final class JobFollower {
       if (System.nanoTime() - newsNanos > QUIET.toNanos()) {
         newsNanos = System.nanoTime();
         Optional<Status.Job> quiet = client.tryStatus().flatMap(status -> status.job(job));
-        quiet.map(StatusText::holdUp).filter(why -> !why.isEmpty()).ifPresent(this::excuse);
+        quiet
+            .map(StatusText::holdUp)
+            .filter(why -> !why.isEmpty())
+            .ifPresent(this::printWaitReason);
       }
     }
   }
@@ -107,14 +110,14 @@ final class JobFollower {
         } else if (e.reason().refused()) {
           throw e;
         }
-        excuse("The cluster is not answering; waiting for it");
+        printWaitReason("The cluster is not answering; waiting for it");
       }
     }
   }
 
-  private void excuse(String line) {
-    if (!line.equals(lastExcuse)) {
-      lastExcuse = line;
+  private void printWaitReason(String line) {
+    if (!line.equals(lastWaitReason)) {
+      lastWaitReason = line;
       progress.lasting(line);
     }
   }

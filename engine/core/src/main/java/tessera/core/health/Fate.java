@@ -191,7 +191,7 @@ public final class Fate {
     return inMoreRoom.orElseGet(() -> mayRetry ? retry(Remedy.NONE) : FAIL);
   }
 
-  /** Whether an attempt ended by such an exit, with nothing to excuse it. */
+  /** Whether an attempt ended by such an exit, and no exception below applies. */
   private static boolean counts(Attempt attempt, Cause cause) {
     return attempt.end() instanceof Exits exits
         && exits.worst() == cause
@@ -274,11 +274,11 @@ public final class Fate {
 
   /** Counts such attempts. The first on a machine does not count, for a few machines. */
   private int strikes(Predicate<Attempt> such) {
-    Set<String> excused = new HashSet<>();
+    Set<String> failedOnce = new HashSet<>();
     int strikes = 0;
     for (Attempt attempt : attempts) {
       if (such.test(attempt)
-          && !(excused.size() < MAX_ATTEMPTS && excused.addAll(attempt.workers()))) {
+          && !(failedOnce.size() < MAX_ATTEMPTS && failedOnce.addAll(attempt.workers()))) {
         strikes++;
       }
     }

@@ -97,9 +97,9 @@ public sealed interface Inspection {
   /**
    * Looks for the directory that a file is to be written in.
    *
-   * @param excusing a machine that lacks their mount of the directory's parent does not miss it
+   * @param makerVolumes a machine that lacks their mount of the directory's parent does not miss it
    */
-  record Presence(SavedFileName file, Volumes excusing) implements Inspection {
+  record Presence(SavedFileName file, Volumes makerVolumes) implements Inspection {
     @Override
     public int size() {
       return 1;
@@ -109,7 +109,7 @@ public sealed interface Inspection {
     public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
       String parent = StoreLayout.parentOf(directory.location());
       return directory.mayLackItsMount()
-              && !PathCheck.lacksMount(directory.files(), excusing, parent)
+              && !PathCheck.lacksMount(directory.files(), makerVolumes, parent)
           ? List.of(file)
           : List.of();
     }

@@ -41,11 +41,11 @@ public final class PathCheck {
     this(store, directory, maker, Volumes.NONE);
   }
 
-  private PathCheck(Store store, String directory, String maker, Volumes excusing) {
+  private PathCheck(Store store, String directory, String maker, Volumes makerVolumes) {
     this.store = store;
     this.maker = maker;
     begunTick = store.clock.now();
-    look = new FileCopier.Inspect(directory, new Inspection.Presence(ANY_FILE, excusing));
+    look = new FileCopier.Inspect(directory, new Inspection.Presence(ANY_FILE, makerVolumes));
   }
 
   /**

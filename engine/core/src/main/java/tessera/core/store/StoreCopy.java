@@ -142,7 +142,7 @@ public final class StoreCopy {
   private boolean writersWereHeard;
 
   /** No client has been answered from a later manifest than this, unless the copy covered it. */
-  private long revealed;
+  private long dirtyReadsUpTo;
 
   StoreCopy(Store store, Dataset dataset, String key, Recorded recorded) {
     this.key = key;
@@ -152,7 +152,7 @@ public final class StoreCopy {
     volumes = recorded.volumes;
     upkeep = new StoreUpkeep(store, dataset, this);
     caughtUpTick = store.clock.now();
-    revealed = recorded.complete ? 0 : store.nextStamp();
+    dirtyReadsUpTo = recorded.complete ? 0 : store.nextStamp();
     begunTick = store.clock.now();
     String location = StoreLayout.storeOf(recorded.directory);
     Volume volume = volumes.byDirectory().get(location);
@@ -270,8 +270,8 @@ public final class StoreCopy {
    * Gives up {@link #hasAllConfirmed} until it covers a manifest. Returns whether that is durable,
    * so that clients may be shown what the manifest holds.
    */
-  public boolean reveal(long id) {
-    revealed = Math.max(revealed, id);
+  public boolean allowDirtyReads(long id) {
+    dirtyReadsUpTo = Math.max(dirtyReadsUpTo, id);
     Recorded last = records.getLast();
     if (last.complete && !isComplete(last.copy)) {
       record(last.copy, last.atNanos);
@@ -279,16 +279,18 @@ public final class StoreCopy {
     return records.stream().skip(records.size() - unwritten - 1L).noneMatch(Recorded::complete);
   }
 
-  /** Whether a cluster that started from the store would know of that {@link #reveal} too. */
-  public boolean isRevealedInStore(long id) {
-    return revealed >= id
+  /**
+   * Whether a cluster that started from the store would know of that {@link #allowDirtyReads} too.
+   */
+  public boolean storeRecordsDirtyReads(long id) {
+    return dirtyReadsUpTo >= id
         && store.gate.hasInherited()
         && records.stream().allMatch(each -> each.copy.isPresent() && !each.complete);
   }
 
   private boolean isComplete(Optional<Manifest> copy) {
     long latest = dataset.latest().map(Manifest::id).orElse(0L);
-    return copy.filter(each -> each.id() >= Math.min(revealed, latest)).isPresent();
+    return copy.filter(each -> each.id() >= Math.min(dirtyReadsUpTo, latest)).isPresent();
   }
 
   Status.InStore state() {

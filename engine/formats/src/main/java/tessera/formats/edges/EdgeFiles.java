@@ -19,10 +19,10 @@ import tessera.formats.records.TableCheck;
 import tessera.formats.records.TableLog;
 
 /** Edges from the records of files, and from generated graphs. */
-public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hindsight)
+public record EdgeFiles(RecordFiles records, EdgeOptions options, FirstPassResults firstPass)
     implements EdgeReader {
   public EdgeFiles(RecordFiles records, EdgeOptions options) {
-    this(records, options, Hindsight.NONE);
+    this(records, options, FirstPassResults.NONE);
   }
 
   @Override
@@ -60,8 +60,9 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
         splits,
         split ->
             textIds
-                ? new TextEdgeRecords(split, read, options, Hindsight.NONE, _ -> {})
-                : new NumericEdgeRecords(split, read, options, Hindsight.NONE, (_, _, _, _) -> {}));
+                ? new TextEdgeRecords(split, read, options, FirstPassResults.NONE, _ -> {})
+                : new NumericEdgeRecords(
+                    split, read, options, FirstPassResults.NONE, (_, _, _, _) -> {}));
   }
 
   @Override
@@ -100,7 +101,7 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
   }
 
   private RecordSink sampleOf(Split split) {
-    return new TextEdgeRecords(split, Columns.LINKS, options, Hindsight.NONE, _ -> {});
+    return new TextEdgeRecords(split, Columns.LINKS, options, FirstPassResults.NONE, _ -> {});
   }
 
   private TableLog.Query query(Optional<Long> since) {
@@ -120,7 +121,7 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
         ? new GeneratedEdges(split.location()).read(split, columns, sink)
         : read(
             split,
-            new NumericEdgeRecords(split, options.asRead(columns), options, hindsight, sink));
+            new NumericEdgeRecords(split, options.asRead(columns), options, firstPass, sink));
   }
 
   @Override
@@ -128,7 +129,7 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
     return isGenerated(split)
         ? new GeneratedEdges(split.location()).readText(split, columns, options.group(sink))
         : read(
-            split, new TextEdgeRecords(split, options.asRead(columns), options, hindsight, sink));
+            split, new TextEdgeRecords(split, options.asRead(columns), options, firstPass, sink));
   }
 
   private boolean isGenerated(Split split) {
@@ -137,7 +138,7 @@ public record EdgeFiles(RecordFiles records, EdgeOptions options, Hindsight hind
       throw new BadInputException(
           split.location() + ": a generated graph has no columns by which to leave links out");
     }
-    if (recipe && hindsight.redirects().isPresent()) {
+    if (recipe && firstPass.redirects().isPresent()) {
       throw FormatOption.REDIRECTS.refusal(split.location(), InputKind.GENERATED);
     }
     return recipe;

@@ -91,7 +91,7 @@ abstract sealed class EdgeRecords implements RecordSink
   /** At least as many as it has given since the last flush. */
   private int joinedEdges;
 
-  private final Hindsight hindsight;
+  private final FirstPassResults firstPass;
   private @Nullable RecordRules recordRules;
 
   /** The rule that leaves out the whole of the current row, if any does. */
@@ -99,8 +99,8 @@ abstract sealed class EdgeRecords implements RecordSink
 
   private final long[] removed = new long[Count.values().length];
 
-  EdgeRecords(Split split, Columns kind, EdgeOptions options, Hindsight hindsight) {
-    this.hindsight = hindsight;
+  EdgeRecords(Split split, Columns kind, EdgeOptions options, FirstPassResults firstPass) {
+    this.firstPass = firstPass;
     this.split = split;
     this.kind = kind;
     this.options = options;
@@ -118,7 +118,7 @@ abstract sealed class EdgeRecords implements RecordSink
 
   abstract void flush(RecordBatch batch);
 
-  /** The record's source, as {@link Hindsight} has ids. */
+  /** The record's source, as {@link FirstPassResults} has ids. */
   abstract ByteSlice sourceOf(RecordBatch batch, int record);
 
   @SuppressWarnings("EnumOrdinal") // It is not stored.
@@ -149,7 +149,7 @@ abstract sealed class EdgeRecords implements RecordSink
     if (choice.splitsTargets()) {
       joined = new JoinedTargets(listSeparator.orElseThrow());
     }
-    if (hindsight.versions().isPresent() && schema.format() == Schema.Format.PARQUET) {
+    if (firstPass.versions().isPresent() && schema.format() == Schema.Format.PARQUET) {
       // The first pass has no use for the links, which are most of the bytes.
       joined = null;
       Stream<Integer> tested =
@@ -167,7 +167,7 @@ abstract sealed class EdgeRecords implements RecordSink
     }
     List<Integer> columns = selection.columns();
     if (kind.areEdges() && !options.links().reading().columns().isEmpty()) {
-      recordRules = new RecordRules(options.links().reading(), schema, selection, hindsight);
+      recordRules = new RecordRules(options.links().reading(), schema, selection, firstPass);
     }
     names = options.filters().isEmpty() ? names : columns.stream().map(schema::nameOf).toList();
     chosen.accept(choice);
@@ -190,7 +190,7 @@ abstract sealed class EdgeRecords implements RecordSink
     }
     isTyped = schema.isTyped();
     hasTypedText =
-        isTyped && kind.areEdges() && hindsight.versions().isEmpty() && choice.hasTargetsInText();
+        isTyped && kind.areEdges() && firstPass.versions().isEmpty() && choice.hasTargetsInText();
     if (kind.areEdges() && schema.hasNames() && !isTyped && !options.rows()) {
       List<String> ids = columns.stream().limit(2).map(each -> schema.field(each).name()).toList();
       if (naming(ids) == Naming.KNOWN && !choosesByPosition()) {
@@ -412,9 +412,9 @@ abstract sealed class EdgeRecords implements RecordSink
       } finally {
         column = tests.lastColumn;
       }
-      if (droppedBy == null && hindsight.versions().isPresent()) {
+      if (droppedBy == null && firstPass.versions().isPresent()) {
         requireId(batch, record, 0);
-        hindsight
+        firstPass
             .versions()
             .get()
             .add(sourceOf(batch, record), tests.versionOf(record), batch.position(record));

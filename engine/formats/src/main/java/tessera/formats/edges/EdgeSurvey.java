@@ -278,9 +278,9 @@ public record EdgeSurvey(
       EdgeRecords sink =
           textIds
               ? new TextEdgeRecords(
-                  split, options.asRead(columns), asWritten, Hindsight.NONE, this::take)
+                  split, options.asRead(columns), asWritten, FirstPassResults.NONE, this::take)
               : new NumericEdgeRecords(
-                  split, options.asRead(columns), asWritten, Hindsight.NONE, numbers());
+                  split, options.asRead(columns), asWritten, FirstPassResults.NONE, numbers());
       sink.chosen =
           chosen -> {
             choice = chosen;

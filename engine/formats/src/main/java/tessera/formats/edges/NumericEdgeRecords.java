@@ -39,10 +39,14 @@ final class NumericEdgeRecords extends EdgeRecords {
   private @Nullable NumericLines csvLines;
 
   NumericEdgeRecords(
-      Split split, Columns kind, EdgeOptions options, Hindsight hindsight, EdgeReader.Sink sink) {
-    super(split, kind, options, hindsight);
+      Split split,
+      Columns kind,
+      EdgeOptions options,
+      FirstPassResults firstPass,
+      EdgeReader.Sink sink) {
+    super(split, kind, options, firstPass);
     this.sink = sink;
-    redirects = hindsight.redirects().orElse(null);
+    redirects = firstPass.redirects().orElse(null);
   }
 
   @Override

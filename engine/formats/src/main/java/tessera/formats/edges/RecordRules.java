@@ -22,7 +22,7 @@ final class RecordRules {
 
   private final Schema schema;
   private final Selection selection;
-  private final Hindsight hindsight;
+  private final FirstPassResults firstPass;
   private final List<Term> ofRecord = new ArrayList<>();
 
   /**
@@ -37,10 +37,11 @@ final class RecordRules {
   /** The batch's column that was read last, whose value an error shows. */
   int lastColumn;
 
-  RecordRules(LinkRules.Reading rules, Schema schema, Selection selection, Hindsight hindsight) {
+  RecordRules(
+      LinkRules.Reading rules, Schema schema, Selection selection, FirstPassResults firstPass) {
     this.schema = schema;
     this.selection = selection;
-    this.hindsight = hindsight;
+    this.firstPass = firstPass;
     for (Expression condition : rules.where().stream().flatMap(Expression::conjuncts).toList()) {
       try {
         add(condition);
@@ -104,7 +105,7 @@ final class RecordRules {
 
   /** Positions must ascend from call to call. */
   boolean isSuperseded(long position) {
-    long[] ranges = hindsight.superseded();
+    long[] ranges = firstPass.superseded();
     while (nextRange < ranges.length && ranges[nextRange + 1] < position) {
       nextRange += 2;
     }

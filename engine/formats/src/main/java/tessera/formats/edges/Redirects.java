@@ -106,7 +106,7 @@ public final class Redirects {
   }
 
   private int slotOf(ByteSlice id) {
-    int slot = (int) Hindsight.hash(id) & (slots.length - 1);
+    int slot = (int) FirstPassResults.hash(id) & (slots.length - 1);
     while (slots[slot] != ABSENT && !is(slots[slot], id)) {
       slot = (slot + 1) & (slots.length - 1);
     }

@@ -53,16 +53,16 @@ final class TextEdgeRecords extends EdgeRecords {
       Split split,
       Columns kind,
       EdgeOptions options,
-      Hindsight hindsight,
+      FirstPassResults firstPass,
       EdgeReader.TextSink sink) {
-    super(split, kind, options, hindsight);
+    super(split, kind, options, firstPass);
     this.sink = sink;
     boolean written = kind.areEdges() || kind == Columns.VERTICES;
     edges =
         new TextEdgeBuilder(
             kind == Columns.VALUES ? Optional.empty() : options.grouping(),
             kind != Columns.VALUES && options.links().reading().normalize(),
-            hindsight.redirects(),
+            firstPass.redirects(),
             written ? options.outputFormat() : Output.Format.BINARY,
             sink);
     edges.onlyLooksUp = !written;

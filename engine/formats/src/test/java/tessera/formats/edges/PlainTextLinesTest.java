@@ -174,7 +174,11 @@ class PlainTextLinesTest {
       List<String> targets = new ArrayList<>();
       EdgeRecords sink =
           new TextEdgeRecords(
-              split, kind, options, Hindsight.NONE, edges -> describe(edges, targets, found));
+              split,
+              kind,
+              options,
+              FirstPassResults.NONE,
+              edges -> describe(edges, targets, found));
       BadRecords bad =
           records.read(split, generalAlone ? withoutOwnParser(sink) : sink).badRecords();
       found.add(bad.count() + " bad: " + bad.report());

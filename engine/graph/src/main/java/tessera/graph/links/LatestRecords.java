@@ -21,7 +21,7 @@ import tessera.api.ByteSlice;
 import tessera.core.input.LocalFile;
 import tessera.core.stage.Block;
 import tessera.core.stage.Task;
-import tessera.formats.edges.Hindsight;
+import tessera.formats.edges.FirstPassResults;
 import tessera.formats.expressions.RawBytes;
 import tessera.formats.expressions.Values;
 import tessera.internal.ByteSink;
@@ -31,7 +31,7 @@ import tessera.internal.ByteSink;
  * buckets, by a hash of their sources. Adjacent records of one source and version are one entry.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Sections wraps whole arrays.
-public final class LatestRecords implements Hindsight.Versions {
+public final class LatestRecords implements FirstPassResults.Versions {
   /** A bucket is compared in parts of about this size, so that a large one needs no more memory. */
   private static final long PART_BYTES = 8 << 20;
 
@@ -95,7 +95,7 @@ public final class LatestRecords implements Hindsight.Versions {
     if (first < 0) {
       return;
     }
-    long hash = Hindsight.hash(new ByteSlice().set(source.array(), 0, source.length()));
+    long hash = FirstPassResults.hash(new ByteSlice().set(source.array(), 0, source.length()));
     entry.clear();
     entry.writeInt(0);
     entry.writeInt((int) hash);
@@ -285,7 +285,7 @@ public final class LatestRecords implements Hindsight.Versions {
     return Values.compare(one, other) < 0;
   }
 
-  /** For {@link Hindsight#superseded}, from an input that is the buckets' stage. */
+  /** For {@link FirstPassResults#superseded}, from an input that is the buckets' stage. */
   public static long[] supersededIn(Task task, int input, int split) {
     LongStream.Builder bounds = LongStream.builder();
     Sections.read(task, task.read(input, split), range -> bounds.add(range.getLong()));

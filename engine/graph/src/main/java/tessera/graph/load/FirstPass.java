@@ -16,7 +16,7 @@ import tessera.core.stage.Task;
 import tessera.formats.edges.EdgeFiles;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.EdgeReader;
-import tessera.formats.edges.Hindsight;
+import tessera.formats.edges.FirstPassResults;
 import tessera.formats.edges.LinkRules;
 import tessera.formats.edges.ReadSummary;
 import tessera.formats.edges.Redirects;
@@ -40,7 +40,7 @@ import tessera.protocol.Wire;
  * note      the scan's splits give their records' versions, and the table's give its redirects
  *           the driver then binds the type of the versions
  * compare   each bucket of sources finds its superseded records
- * scan      reads each split with that {@link Hindsight}
+ * scan      reads each split with that {@link FirstPassResults}
  * </pre>
  *
  * An instance serves the scan's tasks in one step on one worker.
@@ -116,7 +116,7 @@ public final class FirstPass {
             : LatestRecords.supersededIn(task, 1, split.index());
     return reader(
         options,
-        new Hindsight(
+        new FirstPassResults(
             superseded, rules.redirects().map(_ -> redirects(task, machine)), Optional.empty()));
   }
 
@@ -156,7 +156,7 @@ public final class FirstPass {
     VersionTypes types = new VersionTypes(rules.latestBy().orElse(null) instanceof Expression.Call);
     LatestRecords versions = new LatestRecords(output, buckets, types);
     EdgeReader reader =
-        reader(options, new Hindsight(new long[0], Optional.empty(), Optional.of(versions)));
+        reader(options, new FirstPassResults(new long[0], Optional.empty(), Optional.of(versions)));
     return new ScanStage.Reader() {
       @Override
       public SplitRead.Outcome read(SplitRead split) throws IOException {
@@ -184,7 +184,7 @@ public final class FirstPass {
   }
 
   private ReadSummary readRedirects(Split split, Consumer<ByteSink> pairs) throws IOException {
-    EdgeReader reader = reader(options.ofRedirects(), Hindsight.NONE);
+    EdgeReader reader = reader(options.ofRedirects(), FirstPassResults.NONE);
     ByteSink pair = new ByteSink(64);
     EdgeReader.TextSink ofText =
         edges -> {
@@ -222,7 +222,7 @@ public final class FirstPass {
         .ofIdsAlone();
   }
 
-  private EdgeReader reader(EdgeOptions how, Hindsight hindsight) {
-    return new EdgeFiles(new RecordFiles(files.store()), how, hindsight);
+  private EdgeReader reader(EdgeOptions how, FirstPassResults firstPass) {
+    return new EdgeFiles(new RecordFiles(files.store()), how, firstPass);
   }
 }

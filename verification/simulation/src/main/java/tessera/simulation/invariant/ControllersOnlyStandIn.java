@@ -53,11 +53,11 @@ public final class ControllersOnlyStandIn extends Invariant implements Observer 
   }
 
   /** Once the faults are over: lets time pass until the controllers' disks are free of them. */
-  public void await(int workers, BooleanSupplier isExcused) {
+  public void await(int workers, BooleanSupplier isExempt) {
     if (workers >= SavedMeansDurable.COPIES
         && !world
             .eventQueue()
-            .poll(() -> held().isEmpty() || isExcused.getAsBoolean(), JobsFinish.PATIENCE)) {
+            .poll(() -> held().isEmpty() || isExempt.getAsBoolean(), JobsFinish.PATIENCE)) {
       broken("beside %d workers, controllers still hold %s", workers, held());
     }
   }

@@ -50,7 +50,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private final Map<String, List<Long>> epochsBegunNanos = new HashMap<>();
 
   /**
-   * Checkpoint files that at some time had no intact copy. They excuse only checkpoints that need
+   * Checkpoint files that at some time had no intact copy. They exempt only checkpoints that need
    * them.
    */
   private final Set<SavedCheckpointFile> unrecoverable = new HashSet<>();
@@ -350,7 +350,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
     // counts.
     List<Long> begun = epochsBegunNanos.getOrDefault("owners-" + saved.job, List.of());
     long sinceNanos = begun.size() < 2 ? 0 : begun.get(begun.size() - 2);
-    boolean excused =
+    boolean exempt =
         saved.checkpointFiles.stream()
             .anyMatch(
                 checkpointFile ->
@@ -359,7 +359,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
                                 copies.isIntact(place)
                                     && !copies.mayHaveBeenSilent(place, sinceNanos, saved.serves))
                         == 0);
-    if (!excused && !isUnrecoverable(saved)) {
+    if (!exempt && !isUnrecoverable(saved)) {
       broken("%s gave up round %d, which could be restored", saved.spec.name(), saved.round());
     }
   }

@@ -15,7 +15,7 @@ import tessera.testkit.world.Machine;
 
 /**
  * If the cluster can spare a worker whose processor is slow, jobs that have work do not keep it
- * busy for long. A job that may take no checkpoints would lose all its work, and so is excused.
+ * busy for long. A job that may take no checkpoints would lose all its work, and so is exempt.
  */
 public final class SlowWorkerIsLeftOut extends Invariant {
   private static final int MOST_SECONDS = 45;

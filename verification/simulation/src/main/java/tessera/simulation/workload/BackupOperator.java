@@ -35,7 +35,7 @@ import tessera.testkit.world.World;
 /**
  * Backs up one workload again and again during the faults, and restores some of the backups beside
  * it. Faults may destroy such a copy before it is read. So afterwards every backup is also restored
- * on a new cluster of another size, where nothing excuses a failure.
+ * on a new cluster of another size, where no failure is allowed.
  */
 public final class BackupOperator {
   private static final Duration TIMEOUT = Duration.ofSeconds(150);

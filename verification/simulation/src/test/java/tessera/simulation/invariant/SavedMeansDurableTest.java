@@ -17,10 +17,10 @@ import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 
 class SavedMeansDurableTest {
-  private final List<Boolean> excused = new ArrayList<>();
+  private final List<Boolean> unrecoverable = new ArrayList<>();
 
   @Test
-  void destroyedCheckpointDoesNotExcuseTheLossOfALaterOne() {
+  void destroyedCheckpointDoesNotPermitTheLossOfALaterOne() {
     List<String> options = new LedgerWorkload.Size(60, 3, 10, 10).options();
     new SingleJobRun(Ledger::new, options, Map.of())
         .run(
@@ -30,11 +30,11 @@ class SavedMeansDurableTest {
             stage -> {
               SavedMeansDurable saved = new SavedMeansDurable(stage.cluster(), new Damage());
               stage.submission().onRound(10, () -> eraseAllOnce(stage.cluster(), saved));
-              stage.submission().onRound(40, () -> excused.add(saved.isUnrecoverable("job")));
+              stage.submission().onRound(40, () -> unrecoverable.add(saved.isUnrecoverable("job")));
             })
         .requireDone();
 
-    assertThat(excused).containsExactly(true, false);
+    assertThat(unrecoverable).containsExactly(true, false);
   }
 
   @ParameterizedTest
@@ -57,20 +57,20 @@ class SavedMeansDurableTest {
                     }
                     job.cancel();
                   });
-              job.onStop(() -> excused.add(saved.isOrEndedUnrecoverable(job.spec())));
+              job.onStop(() -> unrecoverable.add(saved.isOrEndedUnrecoverable(job.spec())));
             });
 
-    assertThat(excused).isNotEmpty().containsOnly(destroyed);
+    assertThat(unrecoverable).isNotEmpty().containsOnly(destroyed);
   }
 
   private void eraseAllOnce(Cluster cluster, SavedMeansDurable saved) {
-    if (excused.isEmpty()) {
+    if (unrecoverable.isEmpty()) {
       for (Machine worker : cluster.workers()) {
         worker.kill();
         worker.disk().erase();
         cluster.start(worker);
       }
-      excused.add(saved.isUnrecoverable("job"));
+      unrecoverable.add(saved.isUnrecoverable("job"));
     }
   }
 }

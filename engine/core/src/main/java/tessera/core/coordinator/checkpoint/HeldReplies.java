@@ -193,14 +193,17 @@ public final class HeldReplies {
                 dataset.hasWriters()
                     && copy.isStalledOrSilent()
                     && dataset.outlivesExits()
-                    && copy.reveal(checkpoint))
+                    && copy.allowDirtyReads(checkpoint))
         .orElse(true);
   }
 
   /** Whether a cluster that started from the store would go back behind what a read has seen. */
   private boolean couldBeUndone(Held held) {
     return held.read.filter(read -> unstored.mayShowIn(read, held.checkpoint)).isPresent()
-        && dataset.storeCopy().filter(copy -> copy.isRevealedInStore(held.checkpoint)).isEmpty();
+        && dataset
+            .storeCopy()
+            .filter(copy -> copy.storeRecordsDirtyReads(held.checkpoint))
+            .isEmpty();
   }
 
   /** The job is done, so its output has all that was handled. */

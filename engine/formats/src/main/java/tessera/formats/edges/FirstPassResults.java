@@ -15,10 +15,10 @@ import tessera.api.Partitioner;
  *     the first and the last of each
  * @param versions present in the first pass, which hands over no edges
  */
-public record Hindsight(
+public record FirstPassResults(
     long[] superseded, Optional<Redirects> redirects, Optional<Versions> versions) {
-  public static final Hindsight NONE =
-      new Hindsight(new long[0], Optional.empty(), Optional.empty());
+  public static final FirstPassResults NONE =
+      new FirstPassResults(new long[0], Optional.empty(), Optional.empty());
 
   /** Takes each record's value in the column of {@code --latest-by}. */
   public interface Versions {
