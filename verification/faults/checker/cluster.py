@@ -11,7 +11,7 @@ from pathlib import Path
 
 from .batch import BatchJob
 from .commands import Commands
-from .disks import OwnDisk, SharedDisk
+from .disks import DISK_SIZE, OwnDisk, SharedDisk
 from .network import Network
 from .record import now, wait_until
 from .tolerance import Tolerance
@@ -145,15 +145,20 @@ class Machine:
 
 
 class Cluster:
-    """Isolated machines each have a network address and a disk of their own, which needs root."""
+    """Isolated machines each have a network address and a disk of their own, which needs root.
+
+    A second isolated cluster is given the first one's network.
+    """
 
     def __init__(
-        self, package, directory, recorder, workers, isolated, controllers=5, rack_size=0, threads=1
+        self, package, directory, recorder, workers, isolated, controllers=5, rack_size=0, threads=1,
+        disk_size=DISK_SIZE, network=None,
     ):
         self.commands = Commands(package, directory / "cluster")
         self.recorder = recorder
         self.tolerance = Tolerance(recorder)
-        self.network = Network() if isolated else None
+        self.network = (network or Network()) if isolated else None
+        self._disk_size = disk_size
         self.logs = directory / "logs"
         self.logs.mkdir()
         self.directory = directory
@@ -237,7 +242,8 @@ class Cluster:
     def _machine(self, role, number, *options):
         name = f"{role}-{number}"
         host = self.network.add_host() if self.network else "127.0.0.1"
-        disk = (OwnDisk if self.network else SharedDisk)(self.directory / "disks" / name)
+        root = self.directory / "disks" / name
+        disk = OwnDisk(root, self._disk_size) if self.network else SharedDisk(root)
         line = self.commands.line(
             role, "--cluster", self.commands.cluster, "--state", disk.state, *options
         )

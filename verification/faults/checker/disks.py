@@ -13,6 +13,8 @@ from .record import wait_until
 EXT4_SHUTDOWN = 0x8004587D
 WITHOUT_FLUSHING = 2
 SECONDS_TO_LET_GO = 10
+# A frontier takes no new URLs with less than 512 MiB free.
+DISK_SIZE = "1G"
 
 
 def damage_file(file, how, draw):
@@ -111,10 +113,10 @@ class SharedDisk(Disk):
 class OwnDisk(Disk):
     """A file system of its own, in a file, so that it can fill up, hang and lose power."""
 
-    def __init__(self, root):
+    def __init__(self, root, size=DISK_SIZE):
         super().__init__(root)
         self._image = root.with_name(root.name + ".img")
-        shell("truncate", "--size=512M", self._image)
+        shell("truncate", f"--size={size}", self._image)
         shell("mkfs.ext4", "-q", "-m0", self._image)
         self._mount()
 
