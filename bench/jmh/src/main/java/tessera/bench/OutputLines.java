@@ -21,9 +21,9 @@ import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Warmup;
 import tessera.api.Output;
 import tessera.core.job.RoundCommand;
+import tessera.core.kernel.output.CommitMarkers;
 import tessera.core.kernel.output.ComparedPart;
 import tessera.core.kernel.output.PartFactory;
-import tessera.core.kernel.output.Receipts;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.kernel.view.IllegalCall;
 import tessera.core.kernel.view.KernelRun;
@@ -77,7 +77,11 @@ public class OutputLines {
         new Environment(scheduler, network, store, disk, Storage.output(), jobs);
     PartFactory parts =
         new PartFactory(
-            environment, new WrittenParts(), new Receipts(environment.files(), 0, 0), List.of(), 1);
+            environment,
+            new WrittenParts(),
+            new CommitMarkers(environment.files(), 0, 0),
+            List.of(),
+            1);
     Output output = new Output("", false, Output.Format.TEXT, format.compression);
     try (ComparedPart part = parts.of(ORDER, kernelRun(), 0, output)) {
       for (int i = 0; i < LINES; i++) {

@@ -254,7 +254,7 @@ public sealed interface Message {
    * @param hotKeys the few that this worker sends most updates to
    * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
    * @param saveProblem why the checkpoint in flight is delayed here, or empty
-   * @param receipts how many finished shares of the output it has found or made in this epoch
+   * @param commitMarkers how many finished shares of the output it has found or made in this epoch
    */
   record JobProgress(
       long job,
@@ -268,7 +268,7 @@ public sealed interface Message {
       List<HotKey> hotKeys,
       List<String> unreachable,
       String saveProblem,
-      int receipts,
+      int commitMarkers,
       Optional<Failure> failure) {}
 
   /**

@@ -27,9 +27,9 @@ import tessera.core.job.RoundReport;
 import tessera.core.kernel.loan.Borrower;
 import tessera.core.kernel.loan.Lender;
 import tessera.core.kernel.loan.Loan;
+import tessera.core.kernel.output.CommitMarkers;
 import tessera.core.kernel.output.PartitionParts;
 import tessera.core.kernel.output.PartitionParts.Attempt;
-import tessera.core.kernel.output.Receipts;
 import tessera.core.kernel.output.Stragglers;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.Aborted;
@@ -57,7 +57,7 @@ final class RoundStep implements Step {
 
   private final RoundRunner runner;
   private final RoundCommand command;
-  private final Optional<Receipts.OfPass> receipts;
+  private final Optional<CommitMarkers.OfPass> commitMarkers;
   private final Stragglers stragglers = new Stragglers();
   private final Optional<Lender> lender;
 
@@ -95,10 +95,10 @@ final class RoundStep implements Step {
     this.runner = runner;
     this.command = command;
     this.vote = vote;
-    receipts =
+    commitMarkers =
         runner
             .parts
-            .receipts()
+            .commitMarkers()
             .begin(command, () -> runner.hashOfUnsaved(command))
             .filter(_ -> runner.job.declaredOutput().isPresent());
     lender = runner.beginLending(command);
@@ -221,7 +221,7 @@ final class RoundStep implements Step {
       Consumer<Partition> body, int index, TaskThread thread, Optional<Lender.Task> task) {
     Accumulators ofThread =
         accumulatorsByThread.computeIfAbsent(thread.index(), _ -> new Accumulators(runner.job));
-    Optional<Receipts.Receipt> done = receipts.flatMap(all -> all.find(index));
+    Optional<CommitMarkers.CommitMarker> done = commitMarkers.flatMap(all -> all.find(index));
     if (done.isPresent()) {
       if (counts(task, /* hasFiles= */ true)) {
         add(done.get(), ofThread);
@@ -237,7 +237,7 @@ final class RoundStep implements Step {
     return task.isEmpty() || task.get().finish(hasFiles);
   }
 
-  private void add(Receipts.Receipt done, Accumulators to) {
+  private void add(CommitMarkers.CommitMarker done, Accumulators to) {
     to.add(done.aggregates());
     committedParts.putAll(done.parts());
   }
@@ -264,17 +264,18 @@ final class RoundStep implements Step {
       if (!counts(task, !files.isEmpty())) {
         return true;
       }
-      Optional<RoundReport> forReceipt =
-          receipts
+      Optional<RoundReport> forCommitMarker =
+          commitMarkers
               .filter(_ -> !files.isEmpty() && !run.changesTables())
               .map(_ -> accumulators.report());
       // A store takes several round trips to make even a small file durable.
       files.commitInBackground(
           parts -> {
             committedParts.putAll(parts);
-            forReceipt
-                .filter(_ -> files.areWorthAReceipt())
-                .ifPresent(aggregates -> receipts.orElseThrow().write(index, aggregates, parts));
+            forCommitMarker
+                .filter(_ -> files.areWorthACommitMarker())
+                .ifPresent(
+                    aggregates -> commitMarkers.orElseThrow().write(index, aggregates, parts));
           },
           thrown -> failure(run, files, thrown));
       if (!command.numbered()) {
@@ -305,7 +306,8 @@ final class RoundStep implements Step {
    */
   private boolean runBorrowed(
       Consumer<Partition> body, Loan loan, Borrower borrower, TaskThread thread) {
-    Optional<Receipts.Receipt> done = receipts.flatMap(all -> all.find(loan.partition));
+    Optional<CommitMarkers.CommitMarker> done =
+        commitMarkers.flatMap(all -> all.find(loan.partition));
     if (done.isPresent()) {
       var _ = loan.finish(done.get());
       return true;
@@ -317,11 +319,12 @@ final class RoundStep implements Step {
     Accumulators accumulators = new Accumulators(runner.job);
     PartitionParts files =
         new PartitionParts(runner.parts, command, run, stragglers, Attempt.BORROWED);
-    Receipts.Receipt result;
+    CommitMarkers.CommitMarker result;
     try (files) {
       write(body, run, files, accumulators);
       result =
-          new Receipts.Receipt(accumulators.report(), files.commit(IllegalStateException::new));
+          new CommitMarkers.CommitMarker(
+              accumulators.report(), files.commit(IllegalStateException::new));
     } catch (Aborted e) {
       throw e;
     } catch (Throwable e) {
@@ -334,8 +337,8 @@ final class RoundStep implements Step {
     }
     if (loan.finish(result)) {
       LOG.info("wrote the output of partition {} for worker {}", loan.partition, loan.lender);
-      receipts
-          .filter(_ -> !files.isEmpty() && files.areWorthAReceipt())
+      commitMarkers
+          .filter(_ -> !files.isEmpty() && files.areWorthACommitMarker())
           .ifPresent(all -> all.write(loan.partition, result.aggregates(), result.parts()));
     }
     return true;

@@ -25,8 +25,8 @@ import tessera.core.job.Arguments;
 import tessera.core.job.Declarations;
 import tessera.core.job.RoundCommand;
 import tessera.core.job.RoundReport;
+import tessera.core.kernel.output.CommitMarkers;
 import tessera.core.kernel.output.PartFactory;
-import tessera.core.kernel.output.Receipts;
 import tessera.core.kernel.output.WrittenParts;
 import tessera.core.spi.Environment;
 import tessera.core.stage.Work;
@@ -117,8 +117,8 @@ final class FakeWorkers {
             Collections.nCopies(workers, new Placement.Machine("host", THREADS, heapBytes)));
     shares.clear();
     for (int worker = 0; worker < workers; worker++) {
-      Receipts receipts = new Receipts(files, 1, 0);
-      receipts.restored(checkpoint, round);
+      CommitMarkers commitMarkers = new CommitMarkers(files, 1, 0);
+      commitMarkers.restored(checkpoint, round);
       shares.add(
           new RoundRunner(
               job,
@@ -128,7 +128,7 @@ final class FakeWorkers {
               new PartFactory(
                   new Environment(null, null, files, files.disk, files, null),
                   written,
-                  receipts,
+                  commitMarkers,
                   outputs,
                   PARTITIONS),
               Optional.empty(),

@@ -55,7 +55,7 @@ class OutputTasksTest {
   }
 
   @Test
-  void onARemoteStoreOnlyLargeOrSlowTasksGetReceipts() {
+  void onARemoteStoreOnlyLargeOrSlowTasksGetCommitMarkers() {
     workers.partPrefix = "hdfs://host/part-";
     passInNewEpoch(
         "-a",
@@ -120,7 +120,7 @@ class OutputTasksTest {
   }
 
   @Test
-  void receiptThatWasCutShortOrHasLostItsPartDoesNotCount() {
+  void commitMarkerThatWasCutShortOrHasLostItsPartDoesNotCount() {
     passInNewEpoch("-a", 7, _ -> {});
     workers.files.contents.remove("part-00002-a");
     workers.files.contents.replaceAll(

@@ -201,12 +201,12 @@ final class Barrier {
     return Optional.of(new Status.OpenStep(place, step, (int) percent, millis));
   }
 
-  /** How many parts of the output some members have found or written, with a receipt. */
+  /** How many parts of the output some members have found or written, with a commit marker. */
   long finishedParts(Predicate<Member> counted) {
     return plan.members().stream()
         .filter(counted)
         .flatMap(member -> progressOf(member).stream())
-        .mapToLong(Message.JobProgress::receipts)
+        .mapToLong(Message.JobProgress::commitMarkers)
         .sum();
   }
 

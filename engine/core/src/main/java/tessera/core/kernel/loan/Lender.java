@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import tessera.core.kernel.output.Receipts;
+import tessera.core.kernel.output.CommitMarkers;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.TaskThread;
 import tessera.protocol.Wire;
@@ -52,7 +52,7 @@ public final class Lender {
     private boolean lent;
     private long lentNanos;
     private LongSupplier writtenBytes = () -> 0;
-    private Receipts.@Nullable Receipt borrowed;
+    private CommitMarkers.@Nullable CommitMarker borrowed;
 
     private Task(int partition) {
       this.partition = partition;
@@ -171,7 +171,7 @@ public final class Lender {
   }
 
   /** What the borrowers' runs that count have made. */
-  public synchronized List<Receipts.Receipt> borrowed() {
+  public synchronized List<CommitMarkers.CommitMarker> borrowed() {
     return tasks.values().stream()
         .flatMap(task -> Optional.ofNullable(task.borrowed).stream())
         .toList();

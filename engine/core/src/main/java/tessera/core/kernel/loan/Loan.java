@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
-import tessera.core.kernel.output.Receipts;
+import tessera.core.kernel.output.CommitMarkers;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.TaskThread;
 import tessera.core.table.NumberTable;
@@ -68,7 +68,7 @@ public final class Loan implements KernelRun.Borrowed {
   }
 
   /** Once the files are durable. Returns whether this run counts. */
-  public boolean finish(Receipts.Receipt result) {
+  public boolean finish(CommitMarkers.CommitMarker result) {
     return end(new LoanRequest.Finish(partition, result));
   }
 

@@ -3,7 +3,7 @@ package tessera.core.kernel.loan;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Optional;
-import tessera.core.kernel.output.Receipts;
+import tessera.core.kernel.output.CommitMarkers;
 import tessera.protocol.Wire;
 
 /**
@@ -32,7 +32,7 @@ public record LoanRequest(String pass, Question question) {
   record IsWanted(int partition) implements Question {}
 
   /** The borrower's files are durable. For whether its run counts. */
-  record Finish(int partition, Receipts.Receipt result) implements Question {}
+  record Finish(int partition, CommitMarkers.CommitMarker result) implements Question {}
 
   /** The borrower's run has left nothing. The lender lends no more in this pass. */
   record HandBack(int partition) implements Question {}

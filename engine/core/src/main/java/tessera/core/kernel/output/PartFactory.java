@@ -14,7 +14,7 @@ import tessera.core.spi.Environment;
 public record PartFactory(
     Environment environment,
     WrittenParts written,
-    Receipts receipts,
+    CommitMarkers commitMarkers,
     List<Output> outputs,
     int partitions) {
   /** The output's part with this number. */

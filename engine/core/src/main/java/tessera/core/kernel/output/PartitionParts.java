@@ -98,9 +98,10 @@ public final class PartitionParts implements Closeable {
   }
 
   /**
-   * Once the files are written. A remote store takes as long over a receipt as over a small part.
+   * Once the files are written. A remote store takes as long over a commit marker as over a small
+   * part.
    */
-  public boolean areWorthAReceipt() {
+  public boolean areWorthACommitMarker() {
     return !command.partPrefix().contains(":/")
         || timed.bytes >= LARGE_BYTES
         || timed.ownNanos >= LONG_NANOS;

@@ -144,7 +144,7 @@ public final class WorkerEpoch {
         hotKeys,
         context.streams().unreachable(),
         checkpoints.problem(),
-        tables.receipts.count(),
+        tables.commitMarkers.count(),
         Optional.empty());
   }
 

@@ -22,8 +22,8 @@ import tessera.core.kernel.BuiltInput;
 import tessera.core.kernel.KernelInput;
 import tessera.core.kernel.RoundRunner;
 import tessera.core.kernel.kept.KeepStep;
+import tessera.core.kernel.output.CommitMarkers;
 import tessera.core.kernel.output.PartFactory;
-import tessera.core.kernel.output.Receipts;
 import tessera.core.listing.InputVolumes;
 import tessera.core.published.RowCollector;
 import tessera.core.published.ShardReader;
@@ -69,7 +69,7 @@ final class WorkerTables {
   private final CheckpointParticipant checkpoints;
   private final long epoch;
   private final Placement placement;
-  final Receipts receipts;
+  final CommitMarkers commitMarkers;
   private volatile @Nullable CachedInputs cached;
   private volatile WorkerParts.@Nullable InEpoch parts;
   private volatile @Nullable Step loading;
@@ -95,8 +95,8 @@ final class WorkerTables {
     this.checkpoints = checkpoints;
     this.epoch = epoch;
     placement = context.plan().placement();
-    receipts =
-        new Receipts(
+    commitMarkers =
+        new CommitMarkers(
             environment.files(),
             Stage.hash(0, Wire.encode(JobSpec.class, context.plan().spec())),
             context.plan().loadEpoch());
@@ -231,7 +231,7 @@ final class WorkerTables {
     snapshots.addAll(parts().snapshots());
     snapshots.addAll(runner().snapshot());
     kept().mark(save.checkpoint());
-    receipts.saved(save.checkpoint());
+    commitMarkers.saved(save.checkpoint());
     // Tables that hold nothing from outside clients could be computed again.
     boolean replaceable = Objects.requireNonNull(cached).job().allServices().isEmpty();
     checkpoints.save(save, snapshots, replaceable, kept().readsInPlace());
@@ -275,7 +275,7 @@ final class WorkerTables {
           uncopied.forEach(piece -> copier.add(_ -> piece.run()));
           uncopied.clear();
           kept().mark(startingCheckpoint);
-          receipts.restored(startingCheckpoint, epoch);
+          commitMarkers.restored(startingCheckpoint, epoch);
         }
       }
 
@@ -304,7 +304,7 @@ final class WorkerTables {
     published = job.published().map(_ -> new RowCollector(context, environment.disk()));
     var parts =
         new PartFactory(
-            environment, held.written(), receipts, job.allOutputs(), placement.partitions());
+            environment, held.written(), commitMarkers, job.allOutputs(), placement.partitions());
     runner =
         new RoundRunner(job, placement, context.self(), held.inputs(), parts, published, kept());
     return runner();

@@ -26,18 +26,18 @@ import tessera.protocol.encoding.Bytes;
  *
  * <pre>
  * to do --the kernel has returned, and its files are durable--&gt; written
- * written --its receipt is durable beside them--&gt; done
- * done --any later epoch runs the same pass on the same checkpoint--&gt; reported from the receipt
+ * written --its commit marker is durable beside them--&gt; done
+ * done --any later epoch runs the same pass on the same checkpoint--&gt; reported from the commit marker
  * </pre>
  *
- * <p>A kernel that changed a table gets no receipt, since the changes go with its epoch. Nothing
- * rests on kernels being deterministic: a receipt's name covers the checkpoint and all else that a
- * kernel is given, so all parts that count were made from the same data. A stale worker's receipt
- * is thus as good as any other, and its files still win only by being named in a report of the
- * present epoch.
+ * <p>A kernel that changed a table gets no commit marker, since the changes go with its epoch.
+ * Nothing rests on kernels being deterministic: a commit marker's name covers the checkpoint and
+ * all else that a kernel is given, so all parts that count were made from the same data. A stale
+ * worker's commit marker is thus as good as any other, and its files still win only by being named
+ * in a report of the present epoch.
  */
-public final class Receipts {
-  private static final Logger LOG = LoggerFactory.getLogger(Receipts.class);
+public final class CommitMarkers {
+  private static final Logger LOG = LoggerFactory.getLogger(CommitMarkers.class);
 
   /**
    * What one run of a kernel has made.
@@ -45,7 +45,8 @@ public final class Receipts {
    * @param aggregates its updates of those
    * @param parts by their numbers
    */
-  public record Receipt(RoundReport aggregates, Map<Integer, PartitionParts.Committed> parts) {}
+  public record CommitMarker(
+      RoundReport aggregates, Map<Integer, PartitionParts.Committed> parts) {}
 
   private final FileStore files;
   private final long job;
@@ -62,7 +63,7 @@ public final class Receipts {
    * @param job a hash of its jar and options
    * @param loadEpoch the epoch whose load is recorded
    */
-  public Receipts(FileStore files, long job, long loadEpoch) {
+  public CommitMarkers(FileStore files, long job, long loadEpoch) {
     this.files = files;
     this.job = job;
     this.loadEpoch = loadEpoch;
@@ -100,7 +101,7 @@ public final class Receipts {
     return pass;
   }
 
-  /** The receipts of one pass. Safe for any thread. One that is lost costs only its task. */
+  /** The commit markers of one pass. Safe for any thread. One that is lost costs only its task. */
   public final class OfPass {
     private final RoundCommand command;
     private final long unsaved;
@@ -115,7 +116,7 @@ public final class Receipts {
     }
 
     /** What an earlier epoch has made of a partition, on any worker. */
-    public Optional<Receipt> find(int partition) {
+    public Optional<CommitMarker> find(int partition) {
       if (readUnder.isEmpty()) {
         return Optional.empty();
       }
@@ -127,8 +128,8 @@ public final class Receipts {
         if (end <= 0 || Bytes.getInt(bytes, end) != Bytes.checksum(bytes, end)) {
           return Optional.empty();
         }
-        Receipt receipt = Wire.decode(Receipt.class, Arrays.copyOf(bytes, end));
-        for (var part : receipt.parts.entrySet()) {
+        CommitMarker commitMarker = Wire.decode(CommitMarker.class, Arrays.copyOf(bytes, end));
+        for (var part : commitMarker.parts.entrySet()) {
           String name =
               RoundCommand.digitsOf(part.getKey()) + part.getValue().keptSuffix().orElseThrow();
           if (files.describe(command.partPrefix() + name).isEmpty()) {
@@ -136,7 +137,7 @@ public final class Receipts {
           }
         }
         count.incrementAndGet();
-        return Optional.of(receipt);
+        return Optional.of(commitMarker);
       } catch (IOException | UncheckedIOException | WireException e) {
         LOG.warn("cannot read {}: {}", location, e.toString());
         return Optional.empty();
@@ -154,7 +155,7 @@ public final class Receipts {
                   new PartitionParts.Committed(
                       Optional.of(part.keptSuffix().orElse(command.partSuffix())),
                       part.checksum())));
-      byte[] encoded = Wire.encode(Receipt.class, new Receipt(aggregates, named));
+      byte[] encoded = Wire.encode(CommitMarker.class, new CommitMarker(aggregates, named));
       byte[] bytes = Arrays.copyOf(encoded, encoded.length + Integer.BYTES);
       Bytes.putInt(bytes, encoded.length, Bytes.checksum(encoded, encoded.length));
       String location = locationOf(writtenUnder, partition);
