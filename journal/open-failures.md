@@ -6,7 +6,6 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Other leads
 
-- **Seen:** `chains_with_a_store` [failed once](checks/d27a8df6.md#runs), when a batch job lost every worker before its first checkpoint had reached the store. No round waits for the store, so the scenario may ask too much; it is unchanged.
 - **Seen once:** under notice, `graph export` waited 25 s for one partition.
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
 - **Seen once:** after `--from-store` on fewer workers, the first job that published took 19 s in place of 4.

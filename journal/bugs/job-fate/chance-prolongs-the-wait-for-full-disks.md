@@ -1,6 +1,6 @@
 # With every disk full, a job that could not load kept starting its wait again
 
-Date: 2027-01-09. Status: fixed in part.
+Date: 2027-01-09. Status: fixed.
 
 **Found by** the fault check's scenario `full_disks_under_input`, which gives such a job 180 s to fail. It was still trying then, after some 40 attempts. 0.2.0 does the same.
 
@@ -10,4 +10,6 @@ Date: 2027-01-09. Status: fixed in part.
 
 **Test.** `LocalFilesTest.fewSplitsThatFitWithoutADiskDoNotProlongTheWaitForFullOnes`, which was seen to fail without the fix. The scenario is unchanged. **Affected:** no result.
 
-**What remains.** The scenario held once after the fix, and [failed with another seed](../../checks/d27a8df6.md#runs). The job tried every 10 s, named the full disks, and had not given up at 180 s. The cause was not looked for.
+**A second cause.** The scenario held once after that fix, and [failed with another seed](../../checks/d27a8df6.md#runs). Once every disk has failed, that is an outage, and the charges against the workers are erased.
+The job then took each disk for one that it had yet to try. So after its 150 s it gave up only at the end of a turn through all the disks, at 10 s an attempt.
+It now tries every disk once, and from then on only the time counts. The transcript `fate/machines.txt` has the case.

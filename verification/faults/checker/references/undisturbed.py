@@ -49,8 +49,8 @@ def ranks(setting, urls=False, rounds=SLOWLY):
     return Undisturbed(setting.earlier or setting.package, setting.files(), name, *words)
 
 
-def ranks_with_tolerance(setting, rounds=SLOWLY):
-    words = ("pagerank", *_sites(setting, urls=False), *rounds, "--tolerance", 1e-5)
+def ranks_with_tolerance(setting, rounds=SLOWLY, tolerance=1e-5):
+    words = ("pagerank", *_sites(setting, urls=False), *rounds, "--tolerance", tolerance)
     return Undisturbed(setting.package, setting.files(), "ranks-with-tolerance", *words)
 
 

@@ -4,6 +4,7 @@ import random
 
 from ..faults import Faults, hold
 from ..references import undisturbed
+from .stores import expect_in_store
 
 # Few, so that each is large enough to be packed in several pieces.
 PARTITIONS = 5
@@ -34,7 +35,14 @@ def _break_chains(setting, *options):
             lambda: faults.kill(cluster.machines, draw),
             lambda: faults.notice(draw.sample(cluster.workers, 2), erased=True),
         ]
-        strikes += [lambda: faults.kill(cluster.workers, draw, "empty")] * bool(options)
+
+        def erase_all():
+            # A batch job's checkpoints do not wait for the store, so its first copy comes later.
+            if "--store" in options:
+                expect_in_store(cluster, job.name, "current", "older")
+            return faults.kill(cluster.workers, draw, "empty")
+
+        strikes += [erase_all] * bool(options)
         for reference in references:
             # A job that ends before it has met every fault leaves the rest to another.
             left = draw.sample(strikes, len(strikes))

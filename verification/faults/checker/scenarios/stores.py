@@ -23,8 +23,9 @@ SECONDS_OF_TEMPTATION = 35
 
 
 def store_in_files(setting):
-    references = [undisturbed.ranks_with_tolerance(setting), undisturbed.ranks(setting, urls=True)]
-    references += [undisturbed.centroids(setting), _ledger()]
+    # With a wider tolerance the job can end before its last fault.
+    references = [undisturbed.ranks_with_tolerance(setting, tolerance=1e-11)]
+    references += [undisturbed.ranks(setting, urls=True), undisturbed.centroids(setting), _ledger()]
     with with_failing_store(setting) as cluster:
         files = setting.files()
         _lose_workers(setting, cluster, files, references, partial(away, files))
@@ -53,7 +54,7 @@ def _lose_workers(setting, cluster, files, references, outage):
         job = cluster.batch_job(files, reference.code, reference)
         job.start("--store", files.location("store"), "--checkpoint-every", 3, "--partitions", 15)
         job.wait(lambda: job.events.saved_round >= 9)
-        _expect_in_store(cluster, job.name, "current", "older")
+        expect_in_store(cluster, job.name, "current", "older")
         hold(faults.kill(draw.sample(cluster.workers, draw.choice([3, 4])), draw, "empty"), 0)
         _expect_rounds(cluster, job, "after most workers were erased")
         cluster.expect_everyone()
@@ -81,7 +82,7 @@ def _damage_the_store(setting, cluster, reference):
     job = cluster.batch_job(files, "damaged", reference)
     job.start("--store", files.location("store"), "--checkpoint-every", 3)
     job.wait(lambda: job.events.saved_round >= 9)
-    _expect_in_store(cluster, job.name, "current", "older")
+    expect_in_store(cluster, job.name, "current", "older")
     with Faults(cluster).kill(cluster.workers, draw, "empty"):
         for path in sorted(filter(Path.is_file, Path(files.location("store")).rglob("*"))):
             with open(path, "r+b", buffering=0) as file:
@@ -101,11 +102,11 @@ def serving_from_a_store(setting):
         cluster.expect_everyone()
         hold(faults.kill(draw.sample(cluster.workers, 2), draw, "empty"), 0)
         counters.expect_working("saved-input", "after two lost disks")
-        _expect_in_store(cluster, "counters", "current")
+        expect_in_store(cluster, "counters", "current")
         hold(faults.kill(cluster.workers, draw, "empty"), 0)
         counters.expect_working("store", "after all workers were erased")
 
-        _expect_in_store(cluster, "counters", "current")
+        expect_in_store(cluster, "counters", "current")
         with away(files):
             counters.show_unacknowledged(97)
             _take_disks_out(cluster, draw)
@@ -121,7 +122,7 @@ def serving_from_a_store(setting):
         counters.expect_working("no-silent-fallback", "once the disks are put back")
         claim("no-silent-fallback", commands.get(97, 30) == 1, "what was read is back too")
 
-        _expect_in_store(cluster, "counters", "current")
+        expect_in_store(cluster, "counters", "current")
         copied = [commands.get(key, 10) for key in KEYS]
         with away(files):
             counters.show_unacknowledged(98)
@@ -167,7 +168,7 @@ def tables_in_a_store(setting):
         for count, anew in [(4, True), (5, False), (5, True)]:
             if anew:
                 editions.publish()
-            _expect_in_store(cluster, "editions", "current")
+            expect_in_store(cluster, "editions", "current")
             with faults.kill(draw.sample(cluster.workers, count), draw, "empty"):
                 hold(faults.kill([cluster.leader], draw), 0)
             read_for(15)
@@ -230,7 +231,7 @@ def _saved(cluster, owner):
     return [each for each in cluster.commands.status().get("saved", []) if owner in each["owner"]]
 
 
-def _expect_in_store(cluster, owner, *states):
+def expect_in_store(cluster, owner, *states):
     def copied():
         found = {each["in_store"] for each in _saved(cluster, owner)}
         return found and found <= set(states)

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Job;
@@ -23,6 +24,7 @@ import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.Observer;
+import tessera.testkit.world.World;
 
 /** When a job may give its checkpoint up, and what follows. */
 class GivenUpCheckpointTest extends CountingCluster {
@@ -37,6 +39,26 @@ class GivenUpCheckpointTest extends CountingCluster {
 
     requireExact(job);
     assertThat(kinds(job)).contains("checkpoint_lost");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 40, false", "0, 90, true", "300, 200, false", "300, 400, true"})
+  void lastCopyInAStoreIsAwaitedForAMinuteOrAsLongAsItTookToMake(
+      int pausedSeconds, int outageSeconds, boolean givenUp) {
+    Submission job = submit(counting(2).withStore(World.SHARED + "/store"));
+    awaitRound(job, 1);
+    cluster.workers().forEach(Machine::kill);
+    world.eventQueue().runFor(pausedSeconds * SECOND);
+    cluster.workers().forEach(cluster::start);
+    awaitRound(job, 9);
+    world.eventQueue().after(outageSeconds * SECOND, world.shared().health().failReads());
+
+    cluster.workers().forEach(CountingCluster::takeAway);
+    cluster.workers().forEach(cluster::start);
+    world.eventQueue().runFor(outageSeconds * SECOND);
+
+    requireExact(job);
+    assertThat(kinds(job).contains("checkpoint_lost")).isEqualTo(givenUp);
   }
 
   @Test

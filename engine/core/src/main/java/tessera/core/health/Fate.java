@@ -62,6 +62,9 @@ public final class Fate {
   /** Those for whom the last attempt did so. */
   private List<String> pardoned = List.of();
 
+  /** Whether every disk has failed at some time, so that each has been tried. */
+  private boolean allDisksFailed;
+
   private Fate(List<Attempt> attempts, Patience patience) {
     this.attempts = attempts;
     this.patience = patience;
@@ -71,6 +74,7 @@ public final class Fate {
         charges.computeIfAbsent(blame.worker(), _ -> new ArrayList<>()).add(blame.evidence());
       }
       pardoned = attempt.end() instanceof Faults ? inOutage(attempt.eligible()) : List.of();
+      allDisksFailed |= !lastChargedWith(Evidence.DISK, pardoned).isEmpty();
       pardoned.forEach(charges::remove);
     }
   }
@@ -163,9 +167,10 @@ public final class Fate {
 
   /** Whether the job is closer to doing without a worker, and so has other disks left to try. */
   private boolean isRulingOutDisks() {
-    return last.workers().stream()
-        .map(worker -> charges.getOrDefault(worker, List.of()).size())
-        .anyMatch(count -> count > 0 && count <= JobHealth.FAILURES_OF_UNUSABLE);
+    return !allDisksFailed
+        && last.workers().stream()
+            .map(worker -> charges.getOrDefault(worker, List.of()).size())
+            .anyMatch(count -> count > 0 && count <= JobHealth.FAILURES_OF_UNUSABLE);
   }
 
   /** A crash is first its machine's fault, and the job's if a second machine crashes alike. */

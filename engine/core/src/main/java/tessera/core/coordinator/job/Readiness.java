@@ -32,6 +32,9 @@ final class Readiness {
   /** How long a batch job waits for a checkpoint's holders before it recomputes instead. */
   private static final int TIMEOUT_TICKS = 12 * Ticks.PER_SECOND;
 
+  /** The least for which it waits for a store that has the last copy of its checkpoint. */
+  private static final int STORE_TIMEOUT_TICKS = 60 * Ticks.PER_SECOND;
+
   /** For this long after a fault, a batch job lets serving jobs recover first. */
   private static final Duration YIELDING = Duration.ofSeconds(10);
 
@@ -193,11 +196,22 @@ final class Readiness {
     missedSinceTick = missedSinceTick < 0 ? clock.now() : missedSinceTick;
     if (metadata.isIrreplaceable()
         || mayBeDialling()
-        || clock.now() - missedSinceTick < TIMEOUT_TICKS) {
+        || clock.now() - missedSinceTick < timeoutTicks()) {
       return true;
     }
     discardCheckpoint(why);
     return false;
+  }
+
+  /**
+   * Absent workers seldom return, but a store does. So a job that has turned to its store waits for
+   * as long as it took to get that far, which is what giving up would cost.
+   */
+  private long timeoutTicks() {
+    return fallback
+        .ageOfCopyInUse()
+        .map(age -> Math.max(STORE_TIMEOUT_TICKS, age.toSeconds() * Ticks.PER_SECOND))
+        .orElse((long) TIMEOUT_TICKS);
   }
 
   /** Gives up the checkpoint, so that the next epoch starts from the store's copy or the input. */

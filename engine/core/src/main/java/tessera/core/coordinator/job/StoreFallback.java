@@ -1,5 +1,6 @@
 package tessera.core.coordinator.job;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -73,10 +74,19 @@ public final class StoreFallback {
         .storeCopy()
         .filter(storeCopy -> !metadata.job().serves() || storeCopy.hasAllConfirmed())
         .flatMap(StoreCopy::manifest)
-        .filter(
-            _ ->
-                !dataset.latest().orElseThrow().files().stream()
-                    .allMatch(Manifest.SavedFile::isShared));
+        .filter(_ -> !isAllShared());
+  }
+
+  /** If the checkpoint is wholly the store's copy: how long the job had run when it saved that. */
+  Optional<Duration> ageOfCopyInUse() {
+    return dataset
+        .storeCopy()
+        .filter(storeCopy -> storeCopy.manifest().isPresent() && isAllShared())
+        .map(storeCopy -> Duration.ofNanos(storeCopy.copiedAtNanos()));
+  }
+
+  private boolean isAllShared() {
+    return dataset.latest().orElseThrow().files().stream().allMatch(Manifest.SavedFile::isShared);
   }
 
   private Outcome turnIfIntact(Optional<Manifest> copy, String why) {
