@@ -51,8 +51,12 @@ class Machine:
     def boot_on(self, boot_id):
         """From its next start on, it takes the text of that file for the id of its machine."""
         script = 'mount --bind "$0" /proc/sys/kernel/random/boot_id && exec "$@"'
-        own_mounts = "unshare --mount --propagation slave".split()
-        self._line = [*own_mounts, "sh", "-c", script, str(boot_id), *self._line]
+        self._line = ["sh", "-c", script, str(boot_id), *self._line]
+        self.get_own_mounts()
+
+    def get_own_mounts(self):
+        """From its next start on, what is mounted for it is not for others."""
+        self._line = [*"unshare --mount --propagation slave".split(), *self._line]
 
     def replace(self, recorder):
         """Does what an operator would for a process that ended by itself."""

@@ -125,6 +125,11 @@ class OwnDisk(Disk):
         if os.path.ismount(self.root):
             super().fill()
 
+    def fill_until(self, free_bytes):
+        with open(self.root / "filler", "wb") as filler:
+            os.posix_fallocate(filler.fileno(), 0, max(1, shutil.disk_usage(self.root).free - free_bytes))
+        self._sync()
+
     def freeze(self):
         shell("fsfreeze", "--freeze", self.root)
 

@@ -224,6 +224,13 @@ class Faults:
             "full disk", [machine], machine.disk.fill, 0.05, lambda: None, 0, machine.disk.free
         )
 
+    @contextlib.contextmanager
+    def nearly_full_disk(self, machine, free_bytes):
+        with self._recorded("nearly full disk", [machine]):
+            machine.disk.fill_until(free_bytes)
+            yield
+            machine.disk.free()
+
     def slow_disk(self, machine):
         """It takes writes for a twentieth of a second in each half second."""
         disk = machine.disk

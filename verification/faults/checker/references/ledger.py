@@ -2,11 +2,11 @@
 
 from collections import Counter
 
-from .reference import Reference
+from .reference import Lines
 from .words import mix, signed
 
 
-class Ledger(Reference):
+class Ledger(Lines):
     code = "ledger"
 
     def __init__(self, rounds, senders, updates, keys):
@@ -31,9 +31,3 @@ class Ledger(Reference):
         self.lines = Counter(
             " ".join(str(signed(number)) for number in (key, *row)) for key, row in rows.items()
         )
-
-    def differences(self, lines):
-        found = Counter(lines)
-        return [f"unexpected: {line}" for line in found - self.lines] + [
-            f"missing: {line}" for line in self.lines - found
-        ]

@@ -1,5 +1,7 @@
 """What every reference offers."""
 
+from collections import Counter
+
 
 class Reference:
     """A job's code and options, and the differences of some lines from its right output."""
@@ -17,6 +19,16 @@ class Reference:
 
     def lines_of(self, name, content):
         return content.decode().splitlines()
+
+
+class Lines(Reference):
+    """An output that must have exactly the lines that the Counter in lines holds."""
+
+    def differences(self, lines):
+        found = Counter(lines)
+        return [f"unexpected: {line[:200]}" for line in found - self.lines] + [
+            f"missing: {line[:200]}" for line in self.lines - found
+        ]
 
 
 class Values(Reference):

@@ -5,14 +5,14 @@ import struct
 from collections import Counter
 
 from ..commands import shell
-from .reference import Reference
+from .reference import Lines
 
 LINKS = "3M"
 # The ranks still move in the last round, so one that is skipped or repeated shows.
 SLOWLY = ("--damping", 0.99, "--iterations", 250)
 
 
-class Undisturbed(Reference):
+class Undisturbed(Lines):
     """The right lines are those that this package gives on two workers of its own."""
 
     def __init__(self, package, files, name, *words):
@@ -22,7 +22,7 @@ class Undisturbed(Reference):
         where = ("--workers", 2, "--threads", 1, "--output", files.location(output))
         line = ("env", "TESSERA_HEAP=512m", package / "tessera", "run", *words, *where)
         shell(*line, capture_output=True)
-        self._lines = Counter(
+        self.lines = Counter(
             line
             for part in files.names(output)
             if not part.startswith(("_", "."))
@@ -34,12 +34,6 @@ class Undisturbed(Reference):
 
     def lines_of(self, name, content):
         return [content.hex()] if name.endswith(".fvecs") else super().lines_of(name, content)
-
-    def differences(self, lines):
-        found = Counter(lines)
-        return [f"unexpected: {line[:200]}" for line in found - self._lines] + [
-            f"missing: {line[:200]}" for line in self._lines - found
-        ]
 
 
 def ranks(setting, urls=False, rounds=SLOWLY):

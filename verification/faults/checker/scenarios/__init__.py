@@ -8,6 +8,7 @@ from . import credentials, isolation, last_copies, loading, ownership, stripes, 
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
 from . import chains, copies, moves, saved_graphs, shared_tables, stores, voters
 from . import built, built_phases, hardware, kept, odd_graphs, third_copy, versions
+from . import from_store, output_tasks, reserves, spilling, text_loads
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -23,6 +24,18 @@ NEEDS = {
     moves.moves_of_ranks: (),
     moves.moves_of_changes_and_centroids: (),
     moves.moves_of_cleaned_links: (),
+    reserves.reserves_on_bad_hardware: ("isolated",),
+    reserves.reserves_with_a_store: ("isolated",),
+    output_tasks.parts_written_twice: ("isolated", "pyarrow"),
+    text_loads.names_between_machines: ("isolated", "pyarrow"),
+    text_loads.names_with_a_store: ("isolated", "pyarrow"),
+    spilling.spilled_ledger: ("isolated",),
+    spilling.spilled_objects: ("isolated",),
+    spilling.spilled_frontier: ("isolated", "pyarrow"),
+    from_store.successor_after_a_power_loss: ("isolated",),
+    from_store.successor_of_a_cut_off_cluster: ("isolated",),
+    from_store.successor_of_a_paused_cluster: ("isolated",),
+    from_store.successor_of_a_running_cluster: ("isolated",),
     hardware.kept_urls_on_bad_hardware: ("isolated",),
     hardware.kept_numbers_with_a_slow_store: ("isolated",),
     hardware.own_jobs_on_bad_hardware: ("isolated",),

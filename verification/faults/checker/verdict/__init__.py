@@ -1,8 +1,8 @@
 """Judges a record. Each check yields (promise, what went wrong); promises.md has the names."""
 
-from . import backups, counters, frontier, jobs, machines, published
+from . import backups, counters, frontier, jobs, machines, published, snapshots
 
-PARTS = (counters, frontier, jobs, machines, published, backups)
+PARTS = (counters, frontier, jobs, machines, published, backups, snapshots)
 
 
 def violations(record):
