@@ -78,13 +78,21 @@ public final class Browser implements AutoCloseable {
         "POST", "/execute/sync", Map.of("script", "return " + expression, "args", List.of()));
   }
 
-  /** Waits until the element with this id shows all of the texts. */
+  /** What the element with this id shows now. */
+  public String text(String id) {
+    return evaluate("document.getElementById('" + id + "')?.innerText").asText();
+  }
+
+  /** Waits until it shows all of the texts. */
   public void awaitText(String id, String... texts) {
-    eventually()
-        .untilAsserted(
-            () ->
-                assertThat(evaluate("document.getElementById('" + id + "')?.innerText").asText())
-                    .contains(texts));
+    eventually().untilAsserted(() -> assertThat(text(id)).contains(texts));
+  }
+
+  /** A property, such as {@code href}, of each element that a selector finds. */
+  public List<String> each(String selector, String property) {
+    String all =
+        "[...document.querySelectorAll('%s')].map(it => it.%s)".formatted(selector, property);
+    return evaluate(all).valueStream().map(JsonNode::asText).toList();
   }
 
   /** What the console has complained of since the last call, such as a blocked outside asset. */

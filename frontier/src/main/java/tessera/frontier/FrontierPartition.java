@@ -195,6 +195,7 @@ final class FrontierPartition {
       case Command.Once once ->
           deduplicationLog.once(round, once, () -> make(round, once.change()));
       case Command.Total total -> QueueQueries.total(round, queues, total);
+      case Command.TotalOfAll _ -> QueueQueries.totalOfAll(queues);
       case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(round, queues, list));
       case Command.Search search -> QueueQueries.search(round, queues, search);
       case Command.ListUrls list -> listUrls(round, list);

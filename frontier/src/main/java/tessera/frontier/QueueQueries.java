@@ -36,6 +36,12 @@ final class QueueQueries {
         .orElse(Answer.Totals.NONE);
   }
 
+  static Answer.Totals totalOfAll(Queues queues) {
+    return queues.crawls().stream()
+        .map(Crawl::totals)
+        .reduce(Answer.Totals.NONE, Answer.Totals::plus);
+  }
+
   static Answer.Keys list(RoundWrites round, Queues queues, Command.ListQueues asked) {
     BTree listed = queues.crawl(asked.crawl()).map(crawl -> crawl.listed).orElse(null);
     if (listed == null) {

@@ -101,7 +101,10 @@ final class AccessControl {
           throw e;
         }
         // The exception names the controllers, and this may be a stranger.
-        return Optional.of(HttpReply.text(503, "The token cannot be checked without a leader."));
+        return Optional.of(
+            HttpReply.text(
+                503,
+                "The token cannot be checked without a leader. \"tessera status\" says which controllers to start."));
       }
       lastKnown = known;
     }

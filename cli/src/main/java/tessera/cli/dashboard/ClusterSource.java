@@ -1,6 +1,8 @@
 package tessera.cli.dashboard;
 
 import java.util.List;
+import tessera.core.coordinator.ControllerView;
+import tessera.frontier.protocol.Answer;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Status;
@@ -16,6 +18,12 @@ interface ClusterSource {
   List<TableInfo> publishedTables();
 
   List<KeptInfo> keptGraphs();
+
+  /** Asks a running frontier to count its URLs and queues. */
+  Answer.Totals frontierTotals(String job);
+
+  /** It needs no leader. */
+  ControllerView controllers();
 
   Reply.Progress events(String job, long afterSerial);
 

@@ -8,7 +8,6 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.channels.ServerSocketChannel;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import tessera.cli.command.Token;
 import tessera.cli.http.HttpConnection;
@@ -19,6 +18,7 @@ import tessera.net.SocketOwners;
 import tessera.net.Transport;
 import tessera.net.cluster.Address;
 import tessera.net.cluster.ClusterDirectory;
+import tessera.server.ControllerProcess;
 
 /**
  * A controller's web server. Its port is bound first, because the controller announces it, and
@@ -81,12 +81,12 @@ public record Dashboard(ServerSocketChannel port, String host, Optional<Token> t
   }
 
   /** Begins to answer, on daemon threads. */
-  public void open(ProtocolClient client, ClusterDirectory cluster, BooleanSupplier voting) {
+  public void open(ProtocolClient client, ClusterDirectory cluster, ControllerProcess.Started own) {
     ProtocolClient leader = client.withTimeout(LeaderSource.PATIENCE);
     Optional<SocketOwners> loopback =
         Optional.of(SocketOwners.under(SocketOwners.OWN_PROC)).filter(_ -> token.isEmpty());
     serve(
-        new LeaderSource(client, cluster.id(), voting),
+        new LeaderSource(client, cluster.id(), own),
         () -> tokenOf(cluster).current(leader),
         loopback);
   }

@@ -1,10 +1,13 @@
 package tessera.cli.dashboard;
 
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
@@ -14,17 +17,30 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.DoubleStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.cli.command.Json;
 import tessera.cli.status.StatusJson;
+import tessera.frontier.Frontier;
+import tessera.frontier.protocol.Answer;
+import tessera.protocol.DiskSpace;
 import tessera.protocol.Event;
 import tessera.protocol.Identity;
 import tessera.protocol.JobState;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Message.JobProgress;
 import tessera.protocol.Message.Timing;
+import tessera.protocol.RequestCounts;
 import tessera.protocol.Status;
+import tessera.protocol.TableInfo;
 
 /** A cluster's status in Prometheus' text format. Every controller gives the whole cluster's. */
 final class Metrics {
+  private static final Logger LOG = LoggerFactory.getLogger(Metrics.class);
   private static final List<String> EVENTS =
       List.of("round", "checkpoint", "fault", "recovery", "moved", "slow_machine");
   private static final List<String> FIELDS =
@@ -38,20 +54,54 @@ final class Metrics {
 
   private final Map<String, Family> gauges = new LinkedHashMap<>();
 
-  /** The one counter. */
-  private final CounterSnapshot.Builder events =
-      CounterSnapshot.builder().name("tessera_job_events").help("Events, by kind.");
+  private final Map<String, Family> counters = new LinkedHashMap<>();
+  private final HistogramSnapshot.Builder latencies =
+      HistogramSnapshot.builder()
+          .name("tessera_request_duration_seconds")
+          .help("From the arrival at the leader of a request that succeeds to its reply.");
 
   private Metrics() {}
 
-  static byte[] of(Status status) throws IOException {
+  static byte[] of(ClusterSource source) throws IOException {
+    Status status = source.status();
+    var tables = ask(source::publishedTables);
+    var graphs = ask(source::keptGraphs);
+    Map<String, CompletableFuture<Optional<Answer.Totals>>> frontiers = new LinkedHashMap<>();
+    for (Status.Job job : status.jobs()) {
+      if (job.code().equals(Frontier.CODE) && job.state() != JobState.CANCELLED) {
+        // Calls to a job that is not running would pile up on the leader.
+        frontiers.put(
+            job.name(),
+            job.state() == JobState.RUNNING
+                ? ask(() -> source.frontierTotals(job.name()))
+                : CompletableFuture.completedFuture(Optional.empty()));
+      }
+    }
     Metrics metrics = new Metrics();
     metrics.cluster(status);
-    MetricSnapshots.Builder all = MetricSnapshots.builder();
-    metrics.gauges.forEach((name, family) -> all.metricSnapshot(snapshot(name, family)));
+    tables.join().orElse(List.of()).forEach(metrics::table);
+    graphs.join().orElse(List.of()).forEach(metrics::graph);
+    frontiers.forEach((name, totals) -> metrics.frontier(name, totals.join()));
+    return metrics.toText();
+  }
+
+  /** Side by side, and so that a question without an answer does not cost the other metrics. */
+  private static <T> CompletableFuture<Optional<T>> ask(Supplier<T> question) {
+    return CompletableFuture.supplyAsync(
+            () -> Optional.of(question.get()), Thread::startVirtualThread)
+        .exceptionally(
+            failure -> {
+              LOG.debug("some metrics are left out", failure);
+              return Optional.empty();
+            });
+  }
+
+  private byte[] toText() throws IOException {
+    MetricSnapshots.Builder all = MetricSnapshots.builder().metricSnapshot(latencies.build());
+    gauges.forEach((name, family) -> all.metricSnapshot(gaugeOf(name, family)));
+    counters.forEach((name, family) -> all.metricSnapshot(counterOf(name, family)));
     ByteArrayOutputStream text = new ByteArrayOutputStream();
-    PrometheusTextFormatWriter.create()
-        .write(text, all.metricSnapshot(metrics.events.build()).build());
+    PrometheusTextFormatWriter.create().write(text, all.build());
     return text.toByteArray();
   }
 
@@ -60,6 +110,7 @@ final class Metrics {
     for (Status.ControllerInfo controller : status.controllers()) {
       gauge("controller_leader", "Whether a controller leads.")
           .put(Labels.of("controller", controller.id()), controller.leader() ? 1 : 0);
+      disk(controller.id(), controller.disk());
     }
     status
         .survivesLostDisks()
@@ -76,10 +127,78 @@ final class Metrics {
         .put(Labels.EMPTY, expiries.min().orElse(0));
     status.workers().forEach(this::worker);
     status.saved().forEach(this::saved);
+    status.requests().forEach(this::requests);
     for (Status.Job job : status.jobs()) {
       job(job);
       shares(job, status.workers());
     }
+  }
+
+  private void disk(String node, DiskSpace space) {
+    if (space.totalBytes() > 0) {
+      Labels labels = Labels.of("node", node);
+      gauge("disk_free_bytes", "What a node may still write where its state directory is.")
+          .put(labels, space.freeBytes());
+      gauge("disk_size_bytes", "The size of that file system.").put(labels, space.totalBytes());
+    }
+  }
+
+  private void requests(RequestCounts counts) {
+    Labels labels = Labels.of("kind", Json.label(counts.kind()), "name", counts.name());
+    Family requests = counter("requests", "Calls to a serving job, or lookups in a table.");
+    requests.put(labels.add("outcome", "ok"), counts.succeeded());
+    requests.put(labels.add("outcome", "retry"), counts.busy());
+    requests.put(labels.add("outcome", "error"), counts.failed());
+    if (counts.kind() == RequestCounts.Kind.CALL) {
+      counter("request_items", "The reads and updates in the calls that succeeded.")
+          .put(labels, counts.items());
+    }
+    DoubleStream bounds = RequestCounts.BOUNDS_MILLIS.stream().mapToDouble(millis -> millis / 1e3);
+    var buckets =
+        ClassicHistogramBuckets.of(
+            DoubleStream.concat(bounds, DoubleStream.of(Double.POSITIVE_INFINITY)).toArray(),
+            counts.byLatency().stream().mapToLong(Long::longValue).toArray());
+    latencies.dataPoint(
+        HistogramDataPointSnapshot.builder()
+            .labels(labels)
+            .classicHistogramBuckets(buckets)
+            .sum(counts.nanos() / 1e9)
+            .build());
+  }
+
+  private void table(TableInfo table) {
+    Labels labels = Labels.of("table", table.name());
+    if (table.published().isPresent()) {
+      gauge("published_timestamp_seconds", "When a table's live version was published.")
+          .put(labels, table.publishedMillis() / 1e3);
+    }
+    gauge("published_rows", "The rows of that version.").put(labels, table.rows());
+  }
+
+  private void graph(KeptInfo graph) {
+    Stream.concat(Stream.of(graph.base()), graph.columns().stream())
+        .forEach(
+            piece ->
+                gauge("kept_timestamp_seconds", "When a kept graph, or a column of it, was saved.")
+                    .put(
+                        Labels.of("graph", graph.name(), "column", piece.name()),
+                        piece.keptMillis() / 1e3));
+  }
+
+  private void frontier(String name, Optional<Answer.Totals> answer) {
+    Labels labels = Labels.of("name", name);
+    gauge("frontier_up", "Whether a frontier answered.").put(labels, answer.isPresent() ? 1 : 0);
+    answer.ifPresent(
+        totals -> {
+          gauge("frontier_open_urls", "URLs that are still to be fetched, leased ones too.")
+              .put(labels, totals.open());
+          gauge("frontier_leased_urls", "URLs that crawlers hold.").put(labels, totals.leased());
+          gauge("frontier_completed_urls", "URLs that are never to be fetched again.")
+              .put(labels, totals.completed());
+          gauge("frontier_queues", "Queues, of all crawls.").put(labels, totals.queues());
+          gauge("frontier_active_queues", "Queues with open URLs.")
+              .put(labels, totals.activeQueues());
+        });
   }
 
   private void saved(Status.Saved saved) {
@@ -100,6 +219,7 @@ final class Metrics {
 
   private void worker(Status.Worker worker) {
     Labels labels = Labels.of("worker", worker.member().name());
+    disk(worker.member().name(), worker.disk());
     gauge("worker_partitions", "Partitions owned, of all jobs.").put(labels, worker.partitions());
     gauge("worker_excluded", "Whether a worker is drained or suspended.")
         .put(labels, worker.excluded().isEmpty() ? 0 : 1);
@@ -128,8 +248,8 @@ final class Metrics {
     for (String kind : EVENTS) {
       Optional<Status.EventCount> seen =
           job.events().stream().filter(each -> each.last().kind().equals(kind)).findFirst();
-      var count = CounterDataPointSnapshot.builder().labels(labels.add("kind", kind));
-      events.dataPoint(count.value(seen.map(Status.EventCount::count).orElse(0L)).build());
+      counter("job_events", "Events, by kind.")
+          .put(labels.add("kind", kind), seen.map(Status.EventCount::count).orElse(0L));
       seen.ifPresent(each -> last(each.last(), labels));
     }
   }
@@ -163,7 +283,20 @@ final class Metrics {
     return gauges.computeIfAbsent(name, _ -> new Family(help, new LinkedHashMap<>()));
   }
 
-  private static GaugeSnapshot snapshot(String name, Family family) {
+  private Family counter(String name, String help) {
+    return counters.computeIfAbsent(name, _ -> new Family(help, new LinkedHashMap<>()));
+  }
+
+  private static CounterSnapshot counterOf(String name, Family family) {
+    var counter = CounterSnapshot.builder().name("tessera_" + name).help(family.help);
+    family.samples.forEach(
+        (labels, value) ->
+            counter.dataPoint(
+                CounterDataPointSnapshot.builder().labels(labels).value(value).build()));
+    return counter.build();
+  }
+
+  private static GaugeSnapshot gaugeOf(String name, Family family) {
     var gauge = GaugeSnapshot.builder().name("tessera_" + name).help(family.help);
     family.samples.forEach(
         (labels, value) ->

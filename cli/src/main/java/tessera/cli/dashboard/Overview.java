@@ -11,9 +11,11 @@ import tessera.cli.command.Json;
 import tessera.cli.operate.GraphCommand;
 import tessera.cli.status.StatusJson;
 import tessera.cli.status.StatusText;
+import tessera.core.coordinator.ControllerView;
 import tessera.protocol.HotKey;
 import tessera.protocol.Message.JobProgress;
 import tessera.protocol.Message.Timing;
+import tessera.protocol.RequestCounts;
 import tessera.protocol.Status;
 
 /** What the page shows of a cluster at this moment, and of one job in detail. */
@@ -40,6 +42,10 @@ final class Overview {
         .put("lost_controllers", status.lostControllers())
         .put("chosen", chosen.map(Status.Job::name).orElse(""))
         .put("jobs", jobs.stream().map(Overview::job).toList())
+        .put("requests", status.requests().stream().map(Overview::requests).toList())
+        .put(
+            "latency_bounds",
+            RequestCounts.BOUNDS_MILLIS.stream().map(millis -> millis / 1e3).toList())
         .put("published", source.publishedTables().stream().map(StatusJson::table).toList())
         .put("graphs", source.keptGraphs().stream().map(GraphCommand::json).toList())
         .put("workers", status.workers().stream().map(worker -> worker(worker, id)).toList())
@@ -48,6 +54,16 @@ final class Overview {
         .put(
             "hot_keys",
             HotKey.hottest(keys, MOST_HOT_KEYS).stream().map(Overview::hotKey).toList());
+  }
+
+  static Json of(ControllerView view) {
+    Stream<Json> silent =
+        view.silent().entrySet().stream()
+            .map(each -> new Json().put("id", each.getKey()).put("address", each.getValue()));
+    return new Json()
+        .put("answering", view.answering().stream().map(StatusJson::controller).toList())
+        .put("silent", silent.toList())
+        .put("needed", view.needed());
   }
 
   static Optional<JobProgress> share(Status.Worker worker, long job) {
@@ -71,7 +87,11 @@ final class Overview {
     for (Status.EventCount each : job.events()) {
       latest.put(each.last().kind(), Json.of(each.last()).put("count", each.count()));
     }
+    Json usage = new Json();
+    job.usage().forEach(field -> usage.put(field.name(), field));
     return StatusJson.job(job)
+        .put("phase", job.phase())
+        .put("usage", usage)
         .put("id", String.valueOf(job.id()))
         .put("age", job.ageMillis() / 1000.0)
         .put("latest", latest);
@@ -91,6 +111,17 @@ final class Overview {
         .put("exchange", mean(share, Timing::exchangeMicros) / 1e6)
         .put("received", (long) mean(share, Timing::bytesReceived))
         .put("memory", share.tableBytes().values().stream().mapToLong(Long::longValue).sum());
+  }
+
+  private static Json requests(RequestCounts counts) {
+    return new Json()
+        .put("kind", counts.kind())
+        .put("name", counts.name())
+        .put("failed", counts.failed())
+        .put("busy", counts.busy())
+        .put("items", counts.items())
+        .put("seconds", counts.nanos() / 1e9)
+        .put("by_latency", counts.byLatency());
   }
 
   private static Json table(Map.Entry<String, Long> table) {

@@ -28,6 +28,10 @@ record Routes(
   private static final List<String> DATA =
       List.of("/metrics", "/api/overview", "/api/events", "/log");
 
+  /** The page asks other controllers whether they live, and nothing else. */
+  private static final String POLICY =
+      "default-src 'self'; connect-src 'self' http://*:*/health/live; frame-ancestors 'none'";
+
   /** Each may wait for the leader, and make an answer of megabytes. */
   static final int MAX_OPEN_REQUESTS = 64;
 
@@ -36,7 +40,7 @@ record Routes(
     return route(request)
         .with("Tessera-Cluster", source.id())
         .with("Cache-Control", "no-store")
-        .with("Content-Security-Policy", "default-src 'self'; frame-ancestors 'none'")
+        .with("Content-Security-Policy", POLICY)
         .with("X-Content-Type-Options", "nosniff");
   }
 
@@ -54,7 +58,10 @@ record Routes(
             ? HttpReply.text(200, "ok")
             : HttpReply.text(503, "This controller does not vote.");
       } else if (uri.path().equals("/health/live")) {
-        return HttpReply.text(200, "ok");
+        // Only a page that knows this cluster's id may read the answer from another address.
+        return parameter(uri, "cluster", "").equals(source.id())
+            ? HttpReply.text(200, "ok").with("Access-Control-Allow-Origin", "*")
+            : HttpReply.text(200, "ok");
       }
       boolean forData = DATA.contains(uri.path());
       Optional<HttpReply> refusal =
@@ -69,7 +76,10 @@ record Routes(
 
   private HttpReply admitted(QueryStringDecoder uri) throws IOException {
     String path = uri.path();
-    if (!DATA.contains(path)) {
+    if (path.equals("/api/controllers")) {
+      // As the page's own files, it is for a time without a leader.
+      return HttpReply.json(200, Overview.of(source.controllers()));
+    } else if (!DATA.contains(path)) {
       return asset(path.equals("/") ? "/index.html" : path);
     }
     // By path too, so that a host whose pages wait for events can still have its metrics.
@@ -82,8 +92,7 @@ record Routes(
     try {
       return switch (path) {
         case "/metrics" ->
-            HttpReply.of(
-                200, "text/plain; version=0.0.4; charset=utf-8", Metrics.of(source.status()));
+            HttpReply.of(200, "text/plain; version=0.0.4; charset=utf-8", Metrics.of(source));
         case "/api/events" ->
             HttpReply.json(200, StatusJson.events(source.events(job, after), after));
         case "/log" ->

@@ -61,7 +61,7 @@ public final class ControllerCommand implements Action {
     ProtocolClient client =
         ProtocolClient.within(cluster, process.scheduler(), process.network(), () -> {});
     process.network().acceptHttp(new HttpApi(client, cluster.credentials()));
-    dashboard.open(client, cluster, started.member()::isVoting);
+    dashboard.open(client, cluster, started);
     process.awaitEnd();
   }
 }

@@ -30,9 +30,7 @@ import tessera.net.cluster.Authority;
 import tessera.net.cluster.ClusterDirectory;
 import tessera.net.cluster.FreePorts;
 import tessera.protocol.JobState;
-import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
-import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
 
 /** The server and the page, on a made-up cluster. */
@@ -110,7 +108,14 @@ class DashboardTest {
   void withATokenNothingButHealthIsOpen() throws IOException {
     String url = serve(Optional.of("secret"));
     for (String path :
-        List.of("/", "/main.js", "/metrics", "/api/overview", "/api/events", "/log")) {
+        List.of(
+            "/",
+            "/main.js",
+            "/metrics",
+            "/api/overview",
+            "/api/events",
+            "/api/controllers",
+            "/log")) {
       assertThat(get(url + path).statusCode()).isEqualTo(401);
       assertThat(get(url + path + "?token=secre").statusCode()).isEqualTo(401);
       assertThat(get(url + path, "Authorization", "Bearer secrets").statusCode()).isEqualTo(401);
@@ -182,49 +187,39 @@ class DashboardTest {
   }
 
   @Test
+  void onlyAPageThatKnowsTheClustersIdMayAskFromElsewhereWhetherItLives() throws IOException {
+    String url = serve(Optional.of("secret")) + "/health/live";
+    String header = "Access-Control-Allow-Origin";
+    assertThat(get(url + "?cluster=ours").headers().firstValue(header)).hasValue("*");
+    assertThat(get(url + "?cluster=theirs").headers().firstValue(header)).isEmpty();
+    assertThat(get(url).headers().firstValue(header)).isEmpty();
+  }
+
+  @Test
+  void tablesThatCannotBeListedDoNotCostTheOtherMetrics() throws IOException {
+    ClusterSource source =
+        new ThousandWorkers() {
+          @Override
+          public List<TableInfo> publishedTables() {
+            throw new IllegalArgumentException("the store is away");
+          }
+        };
+    assertThat(get(serve(source, Optional.empty()) + "/metrics").body())
+        .contains("tessera_workers 1000", "tessera_kept_timestamp_seconds")
+        .doesNotContain("tessera_published");
+  }
+
+  @Test
   void hostWithTooManyOpenRequestsIsRefusedMoreButGetsMetrics() throws IOException {
     CompletableFuture<Reply.Progress> news = new CompletableFuture<>();
     AtomicInteger waiting = new AtomicInteger();
 
     ClusterSource source =
-        new ClusterSource() {
-          @Override
-          public Status status() {
-            return new ThousandWorkers().status();
-          }
-
-          @Override
-          public List<KeptInfo> keptGraphs() {
-            return List.of();
-          }
-
-          @Override
-          public List<TableInfo> publishedTables() {
-            return List.of();
-          }
-
+        new ThousandWorkers() {
           @Override
           public Reply.Progress events(String job, long afterSerial) {
             waiting.incrementAndGet();
             return news.join();
-          }
-
-          @Override
-          public String id() {
-            return "";
-          }
-
-          @Override
-          public List<String> log(String name) {
-            return List.of();
-          }
-
-          @Override
-          public void probe() {}
-
-          @Override
-          public boolean isVoting() {
-            return true;
           }
         };
     serve(source, Optional.empty());

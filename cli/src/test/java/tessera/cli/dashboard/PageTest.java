@@ -18,39 +18,73 @@ import tessera.protocol.JobState;
 /** What an open page says when the cluster behind it changes. */
 @Tag("slow")
 class PageTest {
-  private static final String STANDBY = "http://standby.invalid";
-
   private final ThousandWorkers cluster = new ThousandWorkers();
   @AutoClose private Browser browser;
+  private final ThousandWorkers behindStandby = new ThousandWorkers();
   private EventLoopGroup server;
+  private EventLoopGroup standby;
 
   @BeforeEach
   void open() throws IOException {
-    cluster.standbysPage = STANDBY;
-    Dashboard dashboard = Dashboard.onLoopback(0);
-    server =
-        dashboard.serve(
-            cluster, () -> "secret", Optional.of(SocketOwners.under(SocketOwners.OWN_PROC)));
+    Dashboard own = Dashboard.onLoopback(0);
+    Dashboard other = Dashboard.onLoopback(0);
+    cluster.leadersPage = own.url();
+    cluster.standbysPage = other.url();
+    var owners = Optional.of(SocketOwners.under(SocketOwners.OWN_PROC));
+    server = own.serve(cluster, () -> "secret", owners);
+    standby = other.serve(behindStandby, () -> "secret", owners);
     browser = new Browser();
-    browser.open(dashboard.url());
+    // Not the name by which the controller knows its page.
+    browser.open(own.url().replace("127.0.0.1", "localhost"));
     browser.awaitText("barrier", "worker-617");
   }
 
   @AfterEach
-  void stopServer() {
-    server.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  void stopServers() {
+    stop(server);
+    stop(standby);
+  }
+
+  private static void stop(EventLoopGroup listener) {
+    listener.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void onlyControllersOfThisClusterThatAnswerNowAreOffered() {
+    stop(server);
+    browser.awaitText("trouble", "These controllers answer");
+    assertThat(links()).isEqualTo(cluster.standbysPage + "/");
+
+    behindStandby.id = "theirs";
+    browser.awaitText("trouble", "reaches no other controller");
+    behindStandby.id = "ours";
+    browser.awaitText("trouble", "These controllers answer");
+    stop(standby);
+    browser.awaitText("trouble", "reaches no other controller");
+    assertThat(links()).isEmpty();
+  }
+
+  @Test
+  void jobThatDoesNotExistShowsNothingOfTheJobBefore() {
+    browser.awaitText("figures", "30 of 40");
+    var _ = browser.evaluate("location.hash = 'another'");
+    browser.awaitText("title", "No such job");
+    assertThat(browser.evaluate("document.querySelector('main').innerText").asText())
+        .contains("Published tables")
+        .doesNotContain("30 of 40", "Running time", "The whole job", "barrier", "Timeline");
   }
 
   @Test
   void anotherClusterAtThePagesPortIsNotShownAndDoesNotChangeTheLinks() {
+    String ours = cluster.standbysPage;
     cluster.id = "theirs";
     browser.awaitText("trouble", "out of date", "something other than this cluster");
-    cluster.standbysPage = "http://theirs.invalid";
-    assertThat(links()).isEqualTo(STANDBY + "/");
+    cluster.standbysPage = cluster.leadersPage + "/theirs";
+    assertThat(links()).isEqualTo(ours + "/");
 
-    stopServer();
+    stop(server);
     browser.awaitText("trouble", "its controller does not answer");
-    assertThat(links()).isEqualTo(STANDBY + "/");
+    assertThat(links()).isEqualTo(ours + "/");
   }
 
   @Test
@@ -92,8 +126,6 @@ class PageTest {
   }
 
   private String links() {
-    return browser
-        .evaluate("[...document.querySelectorAll('#trouble a')].map(link => link.href).join()")
-        .asText();
+    return String.join(",", browser.each("#trouble a", "href"));
   }
 }

@@ -8,7 +8,10 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tessera.core.coordinator.ControllerView;
+import tessera.frontier.protocol.Answer;
 import tessera.protocol.Activity;
+import tessera.protocol.DiskSpace;
 import tessera.protocol.Event;
 import tessera.protocol.Event.Field;
 import tessera.protocol.Health;
@@ -27,8 +30,10 @@ import tessera.protocol.TableInfo;
  * A made-up cluster: one worker is slow, one is drained, one is lost, and one key is out to do
  * harm.
  */
-final class ThousandWorkers implements ClusterSource {
+class ThousandWorkers implements ClusterSource {
   static final String MARKUP = "<img src=x onerror=alert(1)>";
+
+  private static final DiskSpace DISK = new DiskSpace(30L << 30, 100L << 30);
 
   private final List<Event> events = new ArrayList<>();
   private final List<Status.Worker> workers = new CopyOnWriteArrayList<>();
@@ -36,6 +41,7 @@ final class ThousandWorkers implements ClusterSource {
   private double at;
 
   volatile String id = "ours";
+  volatile String leadersPage = "";
   volatile String standbysPage = "";
   volatile boolean hasLeader = true;
   volatile JobState state = JobState.RUNNING;
@@ -77,7 +83,16 @@ final class ThousandWorkers implements ClusterSource {
     return new Status(
         List.of(
             new Status.ControllerInfo(
-                "controller-0", "a:7400", Identity.ANY_NODE, 1, List.of(), "/", "", true, ""),
+                "controller-0",
+                "a:7400",
+                Identity.ANY_NODE,
+                1,
+                List.of(),
+                "/",
+                leadersPage,
+                true,
+                "",
+                DISK),
             new Status.ControllerInfo(
                 "controller-1",
                 "b:7400",
@@ -87,7 +102,8 @@ final class ThousandWorkers implements ClusterSource {
                 "/",
                 standbysPage,
                 false,
-                "")),
+                "",
+                DISK)),
         List.of(),
         Optional.of(0),
         workers,
@@ -104,9 +120,12 @@ final class ThousandWorkers implements ClusterSource {
                 57_200,
                 Optional.of(new Status.OpenStep("round 31, kernel spread", 36, 93, 4200)),
                 slow,
-                counts)),
+                counts,
+                "rounds",
+                List.of())),
         List.of(),
-        Optional.empty());
+        Optional.empty(),
+        List.of());
   }
 
   @Override
@@ -134,6 +153,19 @@ final class ThousandWorkers implements ClusterSource {
         JobState.RUNNING,
         Optional.empty(),
         Optional.empty());
+  }
+
+  @Override
+  public Answer.Totals frontierTotals(String job) {
+    throw new IllegalArgumentException("no frontier runs");
+  }
+
+  @Override
+  public ControllerView controllers() {
+    var self =
+        new Status.ControllerInfo(
+            "controller-0", "a:7400", Identity.ANY_NODE, 1, List.of(), "/", "", false, "", DISK);
+    return new ControllerView(List.of(self), Map.of("controller-1", "b:7400"), 2);
   }
 
   @Override
@@ -171,6 +203,7 @@ final class ThousandWorkers implements ClusterSource {
             List.of(),
             "",
             0,
+            0,
             Optional.empty());
     workers.set(
         0,
@@ -184,7 +217,8 @@ final class ThousandWorkers implements ClusterSource {
             "",
             "disk",
             "",
-            List.of(progress)));
+            List.of(progress),
+            DISK));
   }
 
   private void add(String kind, double seconds, Field... fields) {
@@ -210,6 +244,7 @@ final class ThousandWorkers implements ClusterSource {
             List.of(),
             "",
             0,
+            0,
             Optional.empty());
     Member member = new Member("worker-" + number, 1, "host:" + number, "", 1, 3L << 30);
     return new Status.Worker(
@@ -222,6 +257,7 @@ final class ThousandWorkers implements ClusterSource {
         number == 90 ? "is drained" : "",
         number == 617 ? "processor" : "",
         "",
-        List.of(progress));
+        List.of(progress),
+        DISK);
   }
 }

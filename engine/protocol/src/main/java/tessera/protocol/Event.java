@@ -26,6 +26,15 @@ public record Event(long serial, String kind, List<Field> fields) {
       return new Field(name, Double.toString(value), !Double.isFinite(value));
     }
 
+    /** Of numbers and other objects, whose names need no escapes. */
+    public static Field object(String name, List<Field> members) {
+      String json =
+          members.stream()
+              .map(member -> "\"" + member.name + "\":" + member.value)
+              .collect(Collectors.joining(",", "{", "}"));
+      return new Field(name, json, false);
+    }
+
     /** A duration in seconds, to the microsecond. */
     public static Field seconds(String name, long nanos) {
       return new Field(name, BigDecimal.valueOf(nanos / 1000, 6).toPlainString(), false);

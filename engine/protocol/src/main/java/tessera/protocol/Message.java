@@ -49,7 +49,8 @@ public sealed interface Message {
       String diskProblem,
       Optional<Long> graceMillis,
       Map<Long, Long> leaderlessMillis,
-      long machine)
+      long machine,
+      DiskSpace diskSpace)
       implements Message {}
 
   /** What the leader knows of a worker's saved files, once it has given notice. */
@@ -255,6 +256,7 @@ public sealed interface Message {
    * @param unreachable workers, by name, that have long acknowledged nothing; the controller is ""
    * @param saveProblem why the checkpoint in flight is delayed here, or empty
    * @param commitMarkers how many finished shares of the output it has found or made in this epoch
+   * @param temporaryBytes what it has written to temporary files in this epoch
    */
   record JobProgress(
       long job,
@@ -269,6 +271,7 @@ public sealed interface Message {
       List<String> unreachable,
       String saveProblem,
       int commitMarkers,
+      long temporaryBytes,
       Optional<Failure> failure) {}
 
   /**

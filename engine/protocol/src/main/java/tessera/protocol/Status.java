@@ -24,7 +24,8 @@ public record Status(
     List<Member> lostWorkers,
     List<Job> jobs,
     List<Saved> saved,
-    Optional<String> replaced) {
+    Optional<String> replaced,
+    List<RequestCounts> requests) {
   /** What a {@code --store} holds of something that is saved. */
   public enum InStore {
     NO_STORE,
@@ -78,14 +79,15 @@ public record Status(
       String stateDirectory,
       String dashboard,
       boolean leader,
-      String problem) {
+      String problem,
+      DiskSpace disk) {
     public static String nameOf(int number) {
       return "controller-" + number;
     }
 
     public ControllerInfo standingBy() {
       return new ControllerInfo(
-          id, address, identity, pid, childPids, stateDirectory, dashboard, false, problem);
+          id, address, identity, pid, childPids, stateDirectory, dashboard, false, problem, disk);
     }
   }
 
@@ -107,7 +109,8 @@ public record Status(
       String excluded,
       String slow,
       String problem,
-      List<Message.JobProgress> jobs) {}
+      List<Message.JobProgress> jobs,
+      DiskSpace disk) {}
 
   /**
    * A job.
@@ -115,6 +118,8 @@ public record Status(
    * @param round the last to reach its barrier
    * @param detail what holds the job up or what stopped it, or empty
    * @param ageMillis since it was submitted, not counting time without a leader
+   * @param phase which of the {@code phases} of a {@code done} event its time now counts towards
+   * @param usage what that event would say so far of its stages, memory and disk
    */
   public record Job(
       String name,
@@ -127,7 +132,9 @@ public record Status(
       long ageMillis,
       Optional<OpenStep> step,
       List<Waiting> waitingFor,
-      List<EventCount> events) {}
+      List<EventCount> events,
+      String phase,
+      List<Event.Field> usage) {}
 
   /**
    * The step that a job's workers are in.

@@ -12,6 +12,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.ControllerNode;
 import tessera.core.coordinator.ControllerSettings;
+import tessera.core.coordinator.ControllerView;
 import tessera.core.coordinator.QuorumParticipant;
 import tessera.core.jar.JarDirectory;
 import tessera.core.metadata.Provenance;
@@ -48,7 +49,13 @@ public record ControllerProcess(
   private static final Logger LOG = LoggerFactory.getLogger(ControllerProcess.class);
 
   /** A controller that runs, and its member of the ensemble. */
-  public record Started(NodeProcess process, QuorumParticipant member) {}
+  public record Started(
+      NodeProcess process, QuorumParticipant member, CompletableFuture<ControllerNode> node) {
+    /** From any thread but the event loop. */
+    public ControllerView view() {
+      return node.thenApplyAsync(ControllerNode::view, process.scheduler()::post).join();
+    }
+  }
 
   /** Returns once the controller listens. It leads or stands by as ZooKeeper then decides. */
   public Started start() throws IOException {
@@ -106,7 +113,7 @@ public record ControllerProcess(
     scheduler.post(() -> candidate.start(node.get(), scheduler));
     new Leadership(ensemble, scheduler, candidate).start(NodeProcess::halt);
     LOG.info("{} listens at {}", name, process.network().address());
-    return new Started(process, ensemble);
+    return new Started(process, ensemble, candidate.node);
   }
 
   /** The node, which is made on the event loop before anything else runs there. */

@@ -19,7 +19,8 @@ public sealed interface Command {
           Find _,
           ListCrawls _,
           IsActive _,
-          AreFormer _ ->
+          AreFormer _,
+          TotalOfAll _ ->
           true;
       case Put _, Lease _, Once _, BeginChange _, Delivered _, Extend _ -> false;
     };
@@ -162,4 +163,7 @@ public sealed interface Command {
    * Answer.Former}.
    */
   record AreFormer(List<QueueName> keys) implements Command {}
+
+  /** Counts all crawls together. Answered by {@link Answer.Totals}. */
+  record TotalOfAll() implements Command {}
 }

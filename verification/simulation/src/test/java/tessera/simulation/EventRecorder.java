@@ -46,7 +46,8 @@ final class EventRecorder implements Observer {
           List.of(),
           List.of(),
           List.of(),
-          Optional.empty());
+          Optional.empty(),
+          List.of());
 
   private EventRecorder(Cluster cluster) {
     this.cluster = cluster;

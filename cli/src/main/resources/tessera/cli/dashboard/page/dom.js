@@ -49,6 +49,7 @@ export const hasStopped = job => ['done', 'failed', 'cancelled'].includes(job?.s
 
 export const colour = name => `var(--${name})`;
 export const faint = (...text) => html('span', { class: 'faint' }, text);
+export const row = (...cells) => html('div', { class: 'row' }, cells);
 export const badge = word => html('span', { class: `badge ${word}` }, word.replace('_', ' '));
 export const legend = names =>
   Object.entries(names).map(([name, label]) =>
@@ -62,12 +63,15 @@ export function seconds(value) {
   return minutes < 120 ? `${minutes} min ${Math.floor(value % 60)} s` : `${Math.floor(minutes / 60)} h ${minutes % 60} min`;
 }
 
+export const age = value => value < 120 ? `${Math.max(0, Math.round(value))} s` : value < 7200 ? `${Math.floor(value / 60)} min` : `${Math.floor(value / 3600)} h`;
+
 export function bytes(value) {
   const power = Math.max(0, Math.floor(Math.log10(value || 1) / 3));
   return `${+(value / 1000 ** power).toPrecision(3)} ${['B', 'kB', 'MB', 'GB', 'TB', 'PB'][power]}`;
 }
 
 export const count = value => value.toLocaleString('en-US');
+export const percent = share => `${Math.round(100 * share)}%`;
 export const roughly = value => value.toLocaleString('en-US', { notation: 'compact', maximumSignificantDigits: 2 });
 export const sum = values => values.reduce((total, value) => total + value, 0);
 export const median = values => values.toSorted((a, b) => a - b)[values.length >> 1] ?? 0;

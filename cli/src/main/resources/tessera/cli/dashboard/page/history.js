@@ -10,15 +10,47 @@ export const typical = (events, field) => median(ofKind(events, 'round').slice(-
 /** For how long the job has run. Its clock stands still while it lies failed, or no controller leads. */
 export const elapsed = (job, events) => Math.max(events.at(-1)?.at ?? 0, hasStopped(job) ? 0 : job.age);
 
-/** How often the job recovered, and what that cost, repeated rounds included. */
-export function losses(events) {
-  const recoveries = ofKind(events, 'recovery');
-  return {
-    recoveries: recoveries.length,
-    seconds: sum(recoveries.map(each => each.lost_seconds ?? each.seconds)),
-    rounds: sum(recoveries.map(each => each.repeated_rounds ?? 0)),
-  };
+/**
+ * Each fault, with its cost once the job has recovered. That is the only cost that the page shows.
+ * A recovery may end several faults, each of which says what was lost before it. A lost leader leaves no fault event.
+ */
+export function faultsOf(events) {
+  const faults = [];
+  let open = [];
+  const loadedAt = ofKind(events, 'loaded')[0]?.at ?? (ofKind(events, 'round').length ? 0 : Infinity);
+  for (const event of events) {
+    if (event.event === 'fault') {
+      open.push({ ...event, inLoad: event.at < loadedAt });
+      faults.push(open.at(-1));
+    } else if (event.event === 'recovery') {
+      if (open.length === 0) {
+        const at = Math.max(0, event.at - event.seconds);
+        open.push({ event: 'fault', at, cause: event.cause, inLoad: at < loadedAt });
+        faults.push(open[0]);
+      }
+      open.at(-1).recovery = event;
+      let undivided = event.lost_seconds ?? event.seconds;
+      for (const fault of open.toReversed()) {
+        fault.cost = undivided - (fault === open[0] ? 0 : Math.min(undivided, fault.earlier_lost_seconds ?? 0));
+        undivided -= fault.cost;
+      }
+      open = [];
+    }
+  }
+  return faults;
 }
+
+export const costOf = faults => sum(faults.map(fault => fault.cost ?? 0));
+
+/** What a job has used, so far or in all. */
+export const usageOf = job => job.latest.done ?? job.usage;
+
+/** The stages of its first load, in their order. The other entries are phases, whose times are kept elsewhere. */
+export const stagesOf = job =>
+  Object.entries(usageOf(job).stages ?? {}).filter(([, stage]) => 'seconds' in stage).map(([name, stage]) => ({ name, ...stage }));
+
+/** The note that says why the step at a place leaves workers idle, if it is the input's fault. */
+export const unevenness = (events, place) => ofKind(events, 'note').find(note => note.stage && place === `loading: ${note.stage}`);
 
 /** Each round, with whether it was saved, whether it had run before, and whether a recovery came just before it. */
 export function roundsOf(events) {
@@ -45,6 +77,7 @@ export function roundsOf(events) {
  * word is about an earlier one. While most are still busy, nobody holds up the others.
  */
 export function awaited(job, events, workers) {
+  if (unevenness(events, job?.step?.place)) return [];
   const late = (job?.waiting ?? []).filter(each => each.seconds > Math.max(1, 1.5 * typical(events, 'seconds')));
   const members = workers.filter(worker => worker.partitions > 0).length;
   return late.length > members / 2 && members > 1 ? [] : late;

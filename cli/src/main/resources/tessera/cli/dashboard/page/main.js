@@ -2,7 +2,11 @@
 
 import { byId, hasStopped } from './dom.js';
 import { awaited, elapsed } from './history.js';
-import { showBarrier, showFigures, showNavigation, showPhases, showStep, showTitle, showTrouble } from './summary.js';
+import { showBarrier, showFigures, showNavigation, showTitle } from './summary.js';
+import { showProgress } from './progress.js';
+import { showReport } from './report.js';
+import { noteRequests, requestsOf } from './requests.js';
+import { showControllers, showLostControllers, showNoLeader, showWaysOut } from './trouble.js';
 import { showAggregates } from './aggregates.js';
 import { showRounds } from './rounds.js';
 import { showTimeline } from './timeline.js';
@@ -51,21 +55,23 @@ async function catchUp(job) {
 function draw() {
   const job = chosenJob();
   const stopped = hasStopped(job);
-  document.body.classList.toggle('no-job', !job);
+  document.body.classList.remove('no-news');
+  document.body.classList.toggle('no-job', !job || history.id !== job.id);
   showNavigation(overview);
   showTitle(job, wantedJob(), overview.shows_logs);
   const late = history.id === job?.id ? awaited(job, history.events, overview.workers) : [];
-  showWorkers(overview.workers, overview.lost_workers, late);
+  showWorkers(overview.workers, overview.lost_workers, late, stopped);
   showGraphs(overview.graphs);
-  showPublished(overview.published);
+  showPublished(overview.published, overview.latency_bounds);
   if (job && history.id === job.id) {
-    showFigures(job, history.events, overview);
-    showStep(job);
-    showPhases(job);
+    const requests = requestsOf('call', job.name, overview.latency_bounds);
+    showFigures(job, history.events, overview, requests);
+    showProgress(job, history.events, overview.jobs, Boolean(requests));
+    showReport(job, history.events);
     showAggregates(history.events);
     showBarrier(job, history, late);
     showRounds(history.events);
-    showTimeline(history.events, elapsed(job, history.events));
+    showTimeline(job, history.events, elapsed(job, history.events));
     showTables(overview.tables, stopped);
     showHotKeys(overview.hot_keys, stopped);
     showCheckpoints(history.events);
@@ -81,12 +87,15 @@ while (true) {
   try {
     if (!document.hidden || !overview) {
       overview = await ask('api/overview', { job: wantedJob() });
+      noteRequests(overview);
+      showControllers(overview.controllers, overview.lost_controllers);
       await catchUp(chosenJob());
       draw();
-      showTrouble(overview);
+      showLostControllers(overview.lost_controllers);
     }
   } catch (error) {
-    showTrouble(overview, error);
+    if (error.controllerGone) await showWaysOut(error, cluster);
+    else showNoLeader(error, await ask('api/controllers').catch(() => undefined), Boolean(overview));
   }
   await new Promise(resolve => setTimeout(wake = resolve, PAUSE_MILLIS));
 }

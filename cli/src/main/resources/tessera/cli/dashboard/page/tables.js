@@ -1,13 +1,14 @@
 // The lists at the foot of the page.
 
-import { bytes, colour, count, faint, html, roughly, seconds, show } from './dom.js';
+import { age, bytes, colour, count, faint, html, roughly, seconds, show } from './dom.js';
+import { requestsOf } from './requests.js';
 
 const MOST_ROWS = 8;
 const STOPPED = 'The job has stopped, and workers hold nothing of it.';
 
-const cell = (...content) => html('td', {}, content);
-const number = (text, tag = 'td') => html(tag, { class: 'number' }, text);
-const bar = (fraction, name) =>
+export const cell = (...content) => html('td', {}, content);
+export const number = (text, tag = 'td') => html(tag, { class: 'number' }, text);
+export const bar = (fraction, name) =>
   cell(html('div', { class: 'bar', style: { width: `${100 * fraction}%`, background: colour(name) } }));
 
 function list(id, rows, otherwise, heading) {
@@ -33,12 +34,18 @@ export function showCheckpoints(events) {
     html('tr', {}, html('th', {}, 'Round'), ['At', 'Size', 'Took'].map(name => number(name, 'th'))));
 }
 
-export function showPublished(tables) {
+function lookups(requests) {
+  if (requests?.mean === undefined && !requests?.failed) return '–';
+  const figures = [`${roughly(requests.callRate ?? 0)}/s`, requests.mean !== undefined && `${seconds(requests.mean)} each`, requests.failed > 0 && `${count(requests.failed)} failed`];
+  return figures.filter(Boolean).join(', ');
+}
+
+export function showPublished(tables, latencyBounds) {
   const rows = tables.map(each => [
-    cell(each.name), cell(each.job), number(count(each.version)), number(count(each.rows)), number(bytes(each.bytes)),
-    number(each.copies || 'unreadable')]);
+    cell(each.name), cell(each.job), number(count(each.version)), number(each.published ? age((Date.now() - Date.parse(each.published)) / 1000) : '–'),
+    number(count(each.rows)), number(bytes(each.bytes)), number(each.copies || 'unreadable'), number(lookups(requestsOf('lookup', each.name, latencyBounds)))]);
   list('published', rows, 'None. A job publishes its result with --publish NAME.',
-    html('tr', {}, ['Name', 'From job'].map(name => html('th', {}, name)), ['Version', 'Rows', 'Size', 'Copies'].map(name => number(name, 'th'))));
+    html('tr', {}, ['Name', 'From job'].map(name => html('th', {}, name)), ['Version', 'Age', 'Rows', 'Size', 'Copies', 'Lookups'].map(name => number(name, 'th'))));
 }
 
 const IN_STORE = { no_store: '–', not_yet: 'not yet', older: 'an older version', current: 'yes', unknown: 'unknown' };

@@ -10,6 +10,8 @@ const RAMP = [[236, 242, 251], [146, 183, 232], [59, 111, 212], [60, 42, 140], [
 const inOrder = new Intl.Collator('en', { numeric: true }).compare;
 
 let measure = 'compute';
+/** Whether the job has stopped. Workers then report nothing of it, though they may have run it. */
+let stopped = false;
 let redraw = () => {};
 
 byId('measures').addEventListener('click', ({ target }) => {
@@ -29,6 +31,7 @@ function remark(worker) {
 
 // A worker that is starting has no figures, and the job may wait for it before it has reported at all.
 function doing(worker, late) {
+  if (stopped) return worker.partitions > 0 ? 'runs other jobs' : 'free now';
   return worker.activity ?? (late.has(worker.id) ? 'not heard from' : UNUSED);
 }
 
@@ -50,10 +53,11 @@ function cell(worker, top, named, late) {
   return html('div', { class: marks, style, title: tooltip(worker, late) }, named && [worker.id, html('b', {}, figure)]);
 }
 
-export function showWorkers(answering, lost, awaited) {
-  redraw = () => showWorkers(answering, lost, awaited);
+export function showWorkers(answering, lost, awaited, jobHasStopped) {
+  redraw = () => showWorkers(answering, lost, awaited, jobHasStopped);
+  stopped = jobHasStopped;
   const workers = [...answering, ...lost.map(worker => ({ ...worker, partitions: 0, excluded: 'stopped answering', lost: true }))];
-  show('measures', Object.keys(MEASURES).map(name =>
+  show('measures', stopped ? 'as they are now' : Object.keys(MEASURES).map(name =>
     html('button', { 'data-measure': name, 'aria-pressed': name === measure }, name)));
   const format = MEASURES[measure];
   const working = workers.filter(worker => measure in worker).sort((a, b) => b[measure] - a[measure]);

@@ -17,6 +17,7 @@ import tessera.core.coordinator.job.StorageCleanup;
 import tessera.core.driver.DriverMessage;
 import tessera.core.driver.RestoreCheck;
 import tessera.core.health.Fate;
+import tessera.core.metadata.Phases;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
@@ -293,6 +294,8 @@ final class Admissions {
           0,
           Optional.empty(),
           List.of(),
+          List.of(),
+          Phases.Phase.WAITING.label(),
           List.of());
     }
   }

@@ -199,6 +199,10 @@ public final class ControllerNode {
     return takeover != null && failureDetector.names().isEmpty() && !controllers.hearsOthers();
   }
 
+  public ControllerView view() {
+    return controllers.view();
+  }
+
   public boolean hasStandbys() {
     return settings.controllers().size() > 1;
   }
@@ -344,7 +348,8 @@ public final class ControllerNode {
       client.accept(new Reply.Accepted());
     } else {
       Leader leading = leader;
-      open.admit(from, asker, request, client, admitted -> leading.answer(request, admitted));
+      Consumer<Reply> counted = leading.requestMeter.counting(request, client);
+      open.admit(from, asker, request, counted, admitted -> leading.answer(request, admitted));
     }
   }
 
@@ -373,7 +378,7 @@ public final class ControllerNode {
     } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
       client.accept(new Reply.Busy());
     } else {
-      leader.answer(request, client);
+      leader.answer(request, leader.requestMeter.counting(request, client));
     }
   }
 

@@ -219,7 +219,8 @@ final class Controllers {
         settings.stateDirectory(),
         settings.dashboard(),
         leading,
-        ownProblem());
+        ownProblem(),
+        node.environment.disk().space());
   }
 
   /** The names of the controllers that are not listed. Each is named after its place. */
@@ -229,6 +230,24 @@ final class Controllers {
         .mapToObj(Status.ControllerInfo::nameOf)
         .filter(name -> !answering.contains(name))
         .toList();
+  }
+
+  /** Needs no leader. */
+  ControllerView view() {
+    Map<String, String> silent = new TreeMap<>();
+    for (int number = 0; number < addresses.size(); number++) {
+      String address = addresses.get(number);
+      if (!address.equals(network.address()) && !others.containsKey(address)) {
+        silent.put(Status.ControllerInfo.nameOf(number), address);
+      }
+    }
+    Stream<Status.ControllerInfo> heard = others.values().stream().map(Heard::controller);
+    return new ControllerView(
+        Stream.concat(Stream.of(self(false)), heard)
+            .sorted(Comparator.comparing(Status.ControllerInfo::id))
+            .toList(),
+        silent,
+        quorumParticipant.outsideServers().isEmpty() ? majority() : 1);
   }
 
   /** All controllers in name order, as the leader reports them: every other one is a standby. */

@@ -58,6 +58,7 @@ final class Leader {
   final Jobs jobs;
   final Revocations revocations;
   final WitnessJars formerJars;
+  final RequestMeter requestMeter;
 
   private final ControllerNode node;
   private final TickClock clock;
@@ -134,6 +135,7 @@ final class Leader {
     tables = new TableRequests(catalog, term, clock, failureDetector, shards);
     revocations = new Revocations(term, environment.network());
     Admissions admissions = submissions.admissions;
+    requestMeter = new RequestMeter(environment.scheduler(), jobs, catalog);
     reporter =
         new StatusReporter(
             node.controllers,
@@ -144,7 +146,8 @@ final class Leader {
             rollbackCheck,
             jobs,
             admissions,
-            store);
+            store,
+            requestMeter);
     int mostHeardDirectly = node.shuffleSettings.mostHeardDirectly();
     relaySelection = new HeartbeatRelaySelection(failureDetector, health, mostHeardDirectly);
     relaySelection.review(Optional.empty());
@@ -223,6 +226,7 @@ final class Leader {
     store.tick();
     if (clock.now() % Ticks.PER_SECOND == 0) {
       node.holders.controllers().forEach(this::direct);
+      requestMeter.prune();
     }
     retainJars();
     checkpointJars.tick();

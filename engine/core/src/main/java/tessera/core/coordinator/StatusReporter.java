@@ -22,7 +22,8 @@ record StatusReporter(
     RollbackCheck rollbackCheck,
     Jobs jobs,
     Admissions admissions,
-    Store store) {
+    Store store,
+    RequestMeter requests) {
   Status status() {
     return new Status(
         controllers.asLeaderSees(),
@@ -32,7 +33,8 @@ record StatusReporter(
         failureDetector.lostWorkers(),
         jobStatus(),
         store.status(),
-        rollbackCheck.replaced());
+        rollbackCheck.replaced(),
+        requests.counts());
   }
 
   /** Where the worker or controller with this name listens, if it is answering. */
@@ -73,6 +75,7 @@ record StatusReporter(
         excluded.orElse(""),
         health.findingOn(worker).map(each -> each.resource().label()).orElse(""),
         heartbeat.diskProblem(),
-        heartbeat.jobs());
+        heartbeat.jobs(),
+        heartbeat.diskSpace());
   }
 }

@@ -70,6 +70,8 @@ public final class DriverEpoch {
   /** A checkpoint costs a round or two, which is little beside so many. */
   private static final int MANY_ROUNDS = 20;
 
+  private static final String LOADING = "loading: ";
+
   /**
    * What the epoch starts from, copied on the event loop.
    *
@@ -445,6 +447,11 @@ public final class DriverEpoch {
         new DriverMessage.WriteKept(index, input.kept(), pieces, inputs.get(index).counts()));
   }
 
+  /** What {@link Steps#doing} said of the step at a place, or else empty. */
+  public static String stageOf(String place) {
+    return place.startsWith(LOADING) ? place.substring(LOADING.length()) : "";
+  }
+
   private Steps stepsOf(int input) {
     return stepsOf(StepKind.LOAD, input);
   }
@@ -455,7 +462,7 @@ public final class DriverEpoch {
 
       @Override
       public void doing(String activity) {
-        place = "loading: " + activity;
+        place = LOADING + activity;
       }
 
       @Override
@@ -528,6 +535,11 @@ public final class DriverEpoch {
       @Override
       public void note(String message) {
         leader.note(message);
+      }
+
+      @Override
+      public void uneven(String activity, String message) {
+        leader.tell(new DriverMessage.UnevenStage(activity, LeaderProxy.shortened(message)));
       }
 
       @Override

@@ -258,6 +258,9 @@ public final class DriverMessage {
 
   public record Note(String message) implements ToLeader {}
 
+  /** See {@link Steps#uneven}. */
+  public record UnevenStage(String stage, String message) implements ToLeader {}
+
   /** All that the program has warned of, once it has returned. */
   public record Warning(String message) implements ToLeader {}
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import tessera.core.spi.LocalDisk;
 import tessera.core.task.Ticks;
@@ -17,6 +18,7 @@ public final class WatchedDisk implements LocalDisk {
 
   private final LocalDisk disk;
   private final AtomicInteger open = new AtomicInteger();
+  private final AtomicLong writtenBytes = new AtomicLong();
   private volatile boolean answered;
   private int silentTicks;
 
@@ -47,6 +49,7 @@ public final class WatchedDisk implements LocalDisk {
     return new File() {
       @Override
       public void write(long position, ByteBuffer from) throws IOException {
+        writtenBytes.addAndGet(from.remaining());
         open.incrementAndGet();
         try {
           file.write(position, from);
@@ -110,6 +113,11 @@ public final class WatchedDisk implements LocalDisk {
     } finally {
       returned();
     }
+  }
+
+  @Override
+  public long writtenBytes() {
+    return writtenBytes.get();
   }
 
   @Override

@@ -41,6 +41,9 @@ public final class EventLog {
   /** Shares the events' clock, and is written with them. */
   public final Phases phases;
 
+  /** Shares the events' clock too, and is written only in the last of them. */
+  public final Usage usage;
+
   private final Term term;
   private final Scheduler scheduler;
   private final String prefix;
@@ -70,6 +73,7 @@ public final class EventLog {
     clock = new JobClock(term, scheduler, "clock-of-" + prefix, lastEventNanos());
     uncountedMillis = written == 0 ? 0 : Math.max(0, scheduler.unixMillis() - written);
     phases = new Phases(term, "phases-of-" + prefix, this::elapsedNanos);
+    usage = new Usage(phases::present, this::elapsedNanos);
   }
 
   /** Lets the job's age go on from its last event, so that the time since then does not count. */

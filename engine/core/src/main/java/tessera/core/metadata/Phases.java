@@ -5,7 +5,6 @@ import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 import tessera.protocol.Event.Field;
 
 /**
@@ -25,7 +24,11 @@ public final class Phases {
     OUTPUT,
     PUBLISH,
     RECOVERY,
-    MOVES
+    MOVES;
+
+    public String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
   }
 
   /** The sums when the present phase began. */
@@ -50,6 +53,10 @@ public final class Phases {
     present = inherited.present;
     inheritedPhase = present;
     inheritedNanos = uncountedNanos();
+  }
+
+  public Phase present() {
+    return present;
   }
 
   /** The job is in this phase from now on. */
@@ -89,15 +96,11 @@ public final class Phases {
   /** An object of each phase's seconds, which add up to the job's age. */
   public Field toField() {
     charge();
-    String members =
+    return Field.object(
+        "phases",
         Arrays.stream(Phase.values())
-            .map(
-                each ->
-                    Field.seconds(
-                        each.name().toLowerCase(Locale.ROOT), nanos.getOrDefault(each, 0L)))
-            .map(field -> "\"" + field.name() + "\":" + field.value())
-            .collect(Collectors.joining(",", "{", "}"));
-    return new Field("phases", members, /* text= */ false);
+            .map(each -> Field.seconds(each.label(), nanos.getOrDefault(each, 0L)))
+            .toList());
   }
 
   boolean hasChanged() {

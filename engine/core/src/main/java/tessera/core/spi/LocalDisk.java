@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.IntConsumer;
+import tessera.protocol.DiskSpace;
 
 /** Temporary files on this machine's own disk. Nothing is synced. Safe for concurrent use. */
 public interface LocalDisk {
@@ -11,6 +12,16 @@ public interface LocalDisk {
   File create() throws IOException;
 
   long freeBytes();
+
+  /** As measured a few seconds ago. It never waits for the disk, so the event loop may ask. */
+  default DiskSpace space() {
+    return DiskSpace.UNKNOWN;
+  }
+
+  /** How much this process has written to the files, where that is counted. */
+  default long writtenBytes() {
+    return 0;
+  }
 
   /** Equal for all processes on one machine, in containers too. 0 if that cannot be told. */
   default long machine() {

@@ -121,6 +121,8 @@ public final class ScanStage {
             Sizes.class,
             () -> {
               listed.add(Scan.list(source, stages.placement()));
+              LargeFile.adviceOn(listed.getFirst().splits(), stages.placement())
+                  .ifPresent(advice -> stages.uneven(kind, advice));
               return sizesOf(listed.getFirst(), stages.placement());
             });
     Scan scan = listed.isEmpty() ? Scan.list(source, sizes.splitBytes) : listed.getFirst();

@@ -92,6 +92,11 @@ public final class Stages {
     steps.note(message);
   }
 
+  /** See {@link Steps#uneven}. */
+  void uneven(String kind, String message) {
+    steps.uneven(kind, message);
+  }
+
   /**
    * Returns a part of the load's plan. It is computed once, and every worker keeps it from the next
    * step on, so later epochs get the same value without computing it, as long as any worker or the

@@ -67,6 +67,9 @@ public interface Steps {
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
 
+  /** Tells the user why an activity will leave workers idle, so that no worker is blamed for it. */
+  default void uneven(String activity, String message) {}
+
   /** Says what the following steps are for, in a few words for the user. */
   default void doing(String activity) {}
 
@@ -148,6 +151,11 @@ public interface Steps {
       @Override
       public void note(String message) {
         all.note(message);
+      }
+
+      @Override
+      public void uneven(String activity, String message) {
+        all.uneven(activity, message);
       }
 
       @Override

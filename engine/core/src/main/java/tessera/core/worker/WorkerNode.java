@@ -118,7 +118,8 @@ public final class WorkerNode {
             store.readProblem().isEmpty() ? highWaterMark.writeProblem() : store.readProblem(),
             notice.graceMillis(),
             heartbeats.leaderlessMillis(),
-            environment.disk().machine()));
+            environment.disk().machine(),
+            environment.disk().space()));
   }
 
   private void directed(Message.Directive directive) {

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tessera.core.task.TickClock;
 import tessera.protocol.Activity;
+import tessera.protocol.DiskSpace;
 import tessera.protocol.Health;
 import tessera.protocol.Identity;
 import tessera.protocol.Member;
@@ -67,6 +68,7 @@ class BrokenPathsTest {
             List.of(unreachable),
             "",
             0,
+            0,
             Optional.empty());
     failureDetector.heard(
         new Message.Heartbeat(
@@ -83,7 +85,8 @@ class BrokenPathsTest {
             "",
             Optional.empty(),
             Map.of(),
-            /* machine= */ 0));
+            /* machine= */ 0,
+            DiskSpace.UNKNOWN));
   }
 
   private List<Member> culprits() {

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import tessera.protocol.DiskSpace;
 import tessera.protocol.Identity;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
@@ -85,7 +86,8 @@ class FailureDetectorTest {
         "",
         Optional.empty(),
         Map.of(),
-        /* machine= */ 0);
+        /* machine= */ 0,
+        DiskSpace.UNKNOWN);
   }
 
   private static List<Member> workers(int count) {

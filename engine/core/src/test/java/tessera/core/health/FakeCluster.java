@@ -10,6 +10,7 @@ import tessera.core.store.Store;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
 import tessera.protocol.Activity;
+import tessera.protocol.DiskSpace;
 import tessera.protocol.Health;
 import tessera.protocol.Identity;
 import tessera.protocol.JobSpec;
@@ -90,6 +91,7 @@ public final class FakeCluster {
             List.of(),
             "",
             0,
+            0,
             Optional.empty());
     failureDetector.heard(
         new Message.Heartbeat(
@@ -114,6 +116,7 @@ public final class FakeCluster {
             "",
             Optional.empty(),
             Map.of(),
-            /* machine= */ 0));
+            /* machine= */ 0,
+            DiskSpace.UNKNOWN));
   }
 }

@@ -32,6 +32,7 @@ import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.LocalDisk;
+import tessera.protocol.DiskSpace;
 
 /**
  * Temporary files in a directory, each unlinked as soon as it is open.
@@ -72,6 +73,7 @@ public final class UnlinkedFiles implements LocalDisk {
 
   private final Path directory;
   private final LongSupplier cacheBytes;
+  private final SpaceWatch space;
 
   /** Those that no thread is using, the most recent last. */
   private final List<Window> windows = new ArrayList<>();
@@ -92,6 +94,7 @@ public final class UnlinkedFiles implements LocalDisk {
   UnlinkedFiles(Path directory, LongSupplier cacheBytes) {
     this.directory = directory;
     this.cacheBytes = cacheBytes;
+    space = new SpaceWatch(directory);
   }
 
   @Override
@@ -105,6 +108,11 @@ public final class UnlinkedFiles implements LocalDisk {
   @Override
   public long freeBytes() {
     return directory.toFile().getUsableSpace();
+  }
+
+  @Override
+  public DiskSpace space() {
+    return space.latest();
   }
 
   @Override

@@ -425,7 +425,7 @@ public final class Catalog {
   }
 
   /** In the order of their names. */
-  Stream<TableInfo> latestVersions() {
+  public Stream<TableInfo> latestVersions() {
     return recorded.latest.keySet().stream().sorted().flatMap(name -> latest(name).stream());
   }
 

@@ -90,7 +90,12 @@ final class Downtime {
   void began(String cause, boolean fault) {
     load.epochEnded(scheduler.nowNanos());
     if (fault) {
-      metadata.events.add("fault", Field.of("cause", cause));
+      List<Field> fields = new ArrayList<>(List.of(Field.of("cause", cause)));
+      if (interruption != null && interruption.fault) {
+        // One recovery will count both faults, and this says where to divide it.
+        fields.add(Field.seconds("earlier_lost_seconds", lostNanos(interruption.sinceNanos)));
+      }
+      metadata.events.add("fault", fields);
     }
     if (interruption == null || (fault && isRebalancing())) {
       interruption = new Interruption(cause, fault, scheduler.nowNanos());
@@ -122,8 +127,7 @@ final class Downtime {
       if (interruption.fault) {
         reportRecovery();
         fields.add(Field.of("repeated_rounds", Math.max(0, roundReached() - round)));
-        // A serving job may have been idle since its last round.
-        long lost = metadata.job().serves() ? nanos : lostNanos(round);
+        long lost = lostNanos(interruption.sinceNanos - leaderless);
         unreported =
             new Recovery(fields, slowestWorker, scheduler.nowNanos() - lost, scheduler.nowNanos());
       } else {
@@ -183,10 +187,14 @@ final class Downtime {
    * How long ago the job was last where it is now. That covers the work that must be repeated, the
    * detection of the fault, and the recovery.
    */
-  private long lostNanos(long round) {
-    if (inFirstLoad) {
+  private long lostNanos(long interruptedNanos) {
+    if (metadata.job().serves()) {
+      // It may have been idle since its last round.
+      return scheduler.nowNanos() - interruptedNanos;
+    } else if (inFirstLoad) {
       return load.lostNanos(scheduler.nowNanos());
     }
+    long round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
     double keptSeconds =
         metadata
             .events

@@ -89,6 +89,7 @@ final class Epoch {
   private final ProcessPool.Lease driver;
   private final EpochPlan plan;
   private final Stalls stalls;
+  private final UsageSampler usageSampler;
   private final RepeatedLoad repeatedLoad;
 
   /** Has every member, also one that owns nothing. */
@@ -137,6 +138,7 @@ final class Epoch {
     this.driver = driver;
     plan = barrier.plan;
     stalls = new Stalls(metadata.events::add, plan.members().size());
+    usageSampler = new UsageSampler(barrier, metadata.events.usage);
     plan.members().forEach(member -> partitionCounts.put(member, 0));
     for (int owner : plan.owners()) {
       partitionCounts.merge(plan.members().get(owner), 1, Integer::sum);
@@ -161,6 +163,7 @@ final class Epoch {
 
   Optional<Outcome> tick() {
     barrier.streams.tick();
+    usageSampler.tick();
     stalls.observe(openStep(), barrier.waitingFor());
     List<Member> gone = plan.members().stream().filter(each -> !executors.isAlive(each)).toList();
     if (!gone.isEmpty()) {
@@ -268,6 +271,8 @@ final class Epoch {
       }
       case DriverMessage.Note note ->
           metadata.events.add("note", Field.of("message", note.message()));
+      case DriverMessage.UnevenStage(String stage, String why) ->
+          metadata.events.add("note", Field.of("message", why), Field.of("stage", stage));
       case DriverMessage.Warning warning ->
           metadata.events.add("warning", Field.of("message", warning.message()));
       case DriverMessage.WriteTable table -> tables.write(table, barrier, this::stepDone);
@@ -302,6 +307,9 @@ final class Epoch {
       heldRound = step;
       permitRound();
     } else {
+      if (metadata.inputs.get().isEmpty()) {
+        metadata.events.usage.enter(DriverEpoch.stageOf(stepPlace));
+      }
       run(step);
     }
   }
@@ -399,6 +407,7 @@ final class Epoch {
   }
 
   private void loaded(DriverMessage.Loaded loaded) {
+    metadata.events.usage.enter("");
     metadata.listing.setDoubted(false);
     List<InputTable.Loaded> inputs = loaded.inputs();
     byte[] earlier =
@@ -458,6 +467,7 @@ final class Epoch {
   }
 
   void close(boolean jobIsOver) {
+    metadata.events.usage.enter("");
     barrier.scope.abort();
     // The driver is kept for another epoch or job, unless this job has failed or was cancelled.
     driver.release(finished || !jobIsOver);

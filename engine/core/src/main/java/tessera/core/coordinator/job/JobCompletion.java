@@ -339,6 +339,7 @@ final class JobCompletion {
       }
     } else if (state == JobState.DONE) {
       fields.add(metadata.events.phases.toField());
+      fields.addAll(metadata.events.usage.toFields());
       metadata
           .events
           .last(event -> event.kind().equals("warning"))

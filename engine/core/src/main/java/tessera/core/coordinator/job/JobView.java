@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Phases.Phase;
 import tessera.core.store.Manifest;
+import tessera.protocol.Event;
 import tessera.protocol.Failure;
 import tessera.protocol.Status;
 
@@ -46,18 +47,20 @@ record JobView(
             .orElse(waitingFor),
         job.openStep(),
         epoch.map(each -> each.barrier.waitingFor()).orElse(List.of()),
-        job.isStopping() ? List.of() : job.metadata().events.counts());
+        job.isStopping() ? List.of() : job.metadata().events.counts(),
+        job.state().stopped() ? List.of() : job.metadata().events.usage.toFields());
   }
 
   Status.Job summary() {
-    return status(waitingFor, Optional.empty(), List.of(), List.of());
+    return status(waitingFor, Optional.empty(), List.of(), List.of(), List.of());
   }
 
   private Status.Job status(
       String detail,
       Optional<Status.OpenStep> step,
       List<Status.Waiting> awaited,
-      List<Status.EventCount> events) {
+      List<Status.EventCount> events,
+      List<Event.Field> usage) {
     JobMetadata metadata = job.metadata();
     return new Status.Job(
         job.name(),
@@ -74,6 +77,8 @@ record JobView(
         metadata.events.elapsedNanos() / 1_000_000,
         step,
         awaited,
-        events);
+        events,
+        metadata.events.phases.present().label(),
+        usage);
   }
 }

@@ -50,6 +50,7 @@ public final class WorkerEpoch {
 
   private final Environment environment;
   private final long epoch;
+  private final long earlierTemporaryBytes;
   private final CompletableFuture<Optional<CachedInputs>> inherited;
   private final EpochContext context;
   private final TaskQueue commands;
@@ -94,6 +95,7 @@ public final class WorkerEpoch {
     this.environment = environment;
     this.epoch = epoch;
     this.inherited = inherited;
+    earlierTemporaryBytes = environment.disk().writtenBytes();
     Scope scope = new Scope(environment.scheduler(), failure -> onFailure.accept(causeOf(failure)));
     context =
         new EpochContext(scope, new Streams(peers, plan, epoch, self, this::receive), plan, self);
@@ -145,6 +147,7 @@ public final class WorkerEpoch {
         context.streams().unreachable(),
         checkpoints.problem(),
         tables.commitMarkers.count(),
+        environment.disk().writtenBytes() - earlierTemporaryBytes,
         Optional.empty());
   }
 

@@ -254,6 +254,7 @@ public final class ExecutorNode implements ChildEndpoint.Role {
               List.of(),
               "",
               0,
+              0,
               failure);
     }
 
