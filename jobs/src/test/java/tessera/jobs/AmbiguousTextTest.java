@@ -463,7 +463,7 @@ class AmbiguousTextTest {
       strings = {
         "\"doc_id\":1,\"page\":0.5",
         "\"site\":1,\"pages\":0.5",
-        "\"rank\":0.5,\"nodes\":1",
+        "\"value\":0.5,\"nodes\":1",
         "\"rank\":0.5,\"page\":1"
       })
   void valuesThatAreNamedLikeIdsDisplaceNoIds(String members) {

@@ -12,6 +12,7 @@ import tessera.api.BadInputException;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.records.ChosenColumns;
+import tessera.formats.records.RecordSink.Naming;
 import tessera.formats.records.Schema;
 import tessera.formats.records.Selection;
 import tessera.formats.records.ValueType;
@@ -227,8 +228,7 @@ record ColumnChoice(
       if (names.stream()
           .allMatch(name -> fits ? schema.stores(name) : schema.find(name).isPresent())) {
         return schema.resolve(names);
-      } else if (fits && names.size() == 2 && hasIdsInSecond() && !rules.isEarlier()) {
-        // pandas writes an index after the columns.
+      } else if (fits && names.size() == 2 && !rules.isEarlier() && idsAmong(0, 1) == 1) {
         return List.of(1, 0);
       } else if (fits) {
         return IntStream.range(0, names.size()).boxed().toList();
@@ -273,26 +273,49 @@ record ColumnChoice(
             .formatted(schema.nameOf((named.isEmpty() ? rivals : named).getFirst())));
   }
 
-  /** A plural, such as {@code pages}, is a count, unless the other column is surely the value. */
-  private boolean hasIdsInSecond() {
-    return namesIds(1)
-        && (!schema.nameOf(1).matches("(?i).*s")
-            || schema.nameOf(0).matches("(?i).*(rank|score|value|weight)s?")
-            || (schema.typeOf(0).isNumber() && schema.typeOf(1) == ValueType.TEXT))
-        && (schema.format() != Schema.Format.PARQUET || mayHoldIds(1) || !mayHoldIds(0))
-        && !namesIds(0)
-        && !schema.nameOf(0).matches("(?i).*_id");
+  /**
+   * Which of a list's two columns has the ids, by the rule in {@code docs/reference/input.md}. It
+   * may be the second, since pandas writes an index last. Words such as {@code score} only refuse.
+   */
+  private int idsAmong(int first, int second) {
+    String one = schema.nameOf(first);
+    String other = schema.nameOf(second);
+    String number = kind == Columns.VALUES ? "value" : "weight";
+    boolean parquet = schema.format() == Schema.Format.PARQUET;
+    if (other.equalsIgnoreCase(number) || namesIds(one) || one.matches("(?i).*_id")) {
+      return first;
+    } else if (one.equalsIgnoreCase(number)) {
+      return second;
+    } else if (parquet && hasTypeOfIds(first) && !hasTypeOfIds(second)) {
+      return first;
+    }
+    boolean textBesideNumber =
+        schema.typeOf(first).isNumber() && schema.typeOf(second) == ValueType.TEXT;
+    // A plural, such as "pages", may be a count.
+    if (namesIds(other) && (textBesideNumber || !other.matches("(?i).*s"))) {
+      return second;
+    } else if (textBesideNumber && !schema.typeOf(first).isInteger()) {
+      return second;
+    } else if ((namesIds(other) && EdgeColumnNames.ofIds(List.of(one)) != Naming.KNOWN)
+        || (EdgeColumnNames.isWeight(one) && !EdgeColumnNames.isWeight(other))) {
+      throw refusal(
+          "either \"%s\" or \"%s\" may hold the ids; name the columns id and %s"
+              .formatted(one, other, number));
+    }
+    return first;
   }
 
-  private boolean namesIds(int column) {
-    String name = schema.nameOf(column);
+  private static boolean namesIds(String name) {
     return name.equalsIgnoreCase("id") || EdgeColumnNames.namesVertices(name);
   }
 
-  private boolean mayHoldIds(int column) {
+  private boolean hasTypeOfIds(int column) {
     ValueType type = schema.typeOf(column);
-    return (type.isInteger() || (textIds && type == ValueType.TEXT))
-        && !EdgeColumnNames.isWeight(schema.nameOf(column));
+    return type.isInteger() || (textIds && type == ValueType.TEXT);
+  }
+
+  private boolean mayHoldIds(int column) {
+    return hasTypeOfIds(column) && !EdgeColumnNames.isWeight(schema.nameOf(column));
   }
 
   /** No option names a list's columns, so any that might be its weights or its sets is refused. */
@@ -305,6 +328,7 @@ record ColumnChoice(
     List<Integer> likely =
         all.stream()
             .filter(each -> all.size() == 2 && EdgeColumnNames.isWeight(schema.nameOf(each)))
+            .filter(each -> rules.isEarlier() || each != idsAmong(all.getFirst(), all.getLast()))
             .toList();
     List<Integer> weights =
         schema.stores("weight") || (likely.isEmpty() && schema.find("weight").isPresent())

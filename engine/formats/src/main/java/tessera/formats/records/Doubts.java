@@ -32,6 +32,8 @@ record Doubts(
   /** Unlike a host, a path or a time, it has no dot or slash, and starts with no digit. */
   private static final Pattern PLAIN_WORDS = Pattern.compile("[^0-9./][^./]*+");
 
+  private static final Pattern DOTTED_NAME = Pattern.compile("[^0-9./:@][^/:@]*+");
+  private static final Pattern DOT = Pattern.compile("\\.");
   private static final Pattern LAST_DIGITS = Pattern.compile("[0-9]+$");
 
   /** As Hadoop, Spark and Hive name the pieces that they cut a table into. */
@@ -214,7 +216,7 @@ record Doubts(
       return false;
     } else if (!isFirst && content.kind() == Kind.ROWS) {
       return false;
-    } else if (standsApart(first, later)) {
+    } else if (standsApart(first, later) || (!later.isEmpty() && hasLoneDottedNames(first))) {
       return true;
     } else if (!plain.test(first)) {
       return false;
@@ -255,6 +257,30 @@ record Doubts(
     List<String> stems = words.stream().map(Doubts::stemOf).toList();
     return stems.stream().flatMapToInt(String::chars).noneMatch(Character::isDigit)
         && records().skip(1).flatMap(List::stream).map(Doubts::stemOf).noneMatch(stems::contains);
+  }
+
+  /**
+   * Whether an input begins with names such as {@code buyer.nick} or {@code src.ip}, no part of
+   * which comes again. The labels of hosts do, as {@code com} or {@code www}.
+   */
+  private boolean hasLoneDottedNames(List<String> first) {
+    Content content = sink.content();
+    List<String> names = idsOf(first, content);
+    if (!isFirst
+        || !content.areLinks()
+        || content.kind() == Kind.REDIRECTS
+        || dialect.separator() == Dialect.HIVE
+        || arePlainWords(first, content)
+        || !names.stream().allMatch(DOTTED_NAME.asMatchPredicate())
+        || first.stream().anyMatch(each -> isDigits(each) || FirstLines.isUrl(each))) {
+      return false;
+    }
+    List<String> labels = names.stream().flatMap(DOT::splitAsStream).toList();
+    return records()
+        .skip(1)
+        .flatMap(List::stream)
+        .flatMap(DOT::splitAsStream)
+        .noneMatch(labels::contains);
   }
 
   private static String stemOf(String word) {

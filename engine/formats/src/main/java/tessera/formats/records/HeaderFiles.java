@@ -9,6 +9,7 @@ import java.util.Locale;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Split;
 import tessera.core.spi.FileStore;
@@ -21,7 +22,11 @@ import tessera.core.spi.FileStore;
 final class HeaderFiles {
   private static final Pattern NAME =
       Pattern.compile("(?is)((?:.*/)?(?:[^/]*?(?=[-_.]))?)[-_.]?headers?(\\.(csv|tsv|txt))?");
-  private static final Pattern NAMES = Pattern.compile("(?![-0-9#{]|.*://)(.+)\\s*");
+
+  /** One line, which is no comment and no JSON. */
+  private static final Pattern LINE = Pattern.compile("(?![#{])(.+)\\s*");
+
+  private static final Pattern NUMBER_OR_URL = Pattern.compile("[-0-9]|.*://");
   private static final int LONGEST_BYTES = 1 << 14;
 
   private HeaderFiles() {}
@@ -46,8 +51,13 @@ final class HeaderFiles {
                   && split.location().indexOf('/', prefix.length()) < 0
                   && !NAME.matcher(split.location()).matches();
       byte[] head = files.read(location, 0, LONGEST_BYTES);
-      Matcher line = NAMES.matcher(new String(head, UTF_8).replaceFirst("^\ufeff", ""));
+      Matcher line = LINE.matcher(new String(head, UTF_8).replaceFirst("^\ufeff", ""));
       if (head.length < LONGEST_BYTES && line.matches() && result.stream().anyMatch(isBeside)) {
+        if (NUMBER_OR_URL.matcher(line.group(1)).lookingAt()) {
+          throw new BadInputException(
+              "%s: its one line may be the header of the files beside it, or a record; add --no-header if it is a record, or else name its columns, as in source,target"
+                  .formatted(location));
+        }
         result =
             result.stream()
                 .filter(split -> !split.location().equals(location))

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -37,6 +38,8 @@ record SeparatorChoice(
   private static final List<Character> SIGNS = List.of('\t', ',', ';', '|');
   private static final Pattern TABS_BEFORE_COMMA =
       Pattern.compile("\"[^\"]*+\"\t[^,]|[^\",\t]++\t(\"|\\w++://|[^,\t]*+\t)");
+  private static final Pattern TWO_NAMES =
+      Pattern.compile("\"?[A-Za-z_]+\"?([;|\t])\"?[A-Za-z_]+\"?");
   private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?[0-9]+,[0-9]+");
 
   /** The sign after the header's first name. */
@@ -47,7 +50,13 @@ record SeparatorChoice(
       boolean aligned = named == ' ' && header.strip().contains("\t\t");
       return aligned ? ' ' : '\t';
     } else if (!content.needsSeveralFields() && !content.choosesColumns()) {
-      return named;
+      // An id in a list may hold any sign, so it takes two bare names, and that sign in each line.
+      Matcher two = TWO_NAMES.matcher(header.strip());
+      return two.matches()
+              && !content.rules().isEarlier()
+              && lines.stream().allMatch(line -> line.contains(two.group(1)))
+          ? two.group(1).charAt(0)
+          : named;
     }
     boolean onlyBlanks =
         content.needsSeveralFields() && has(header, ' ') && !any(line -> has(line, named));
