@@ -35,6 +35,15 @@ public interface Partition {
     return Optional.empty();
   }
 
+  /**
+   * For a service: about how many bytes of replies the job's memory has room for in one round, from
+   * all partitions together. A service that can give large replies should put off what exceeds its
+   * share.
+   */
+  default long replyRoomBytes() {
+    return Long.MAX_VALUE;
+  }
+
   LongTable.View of(LongTable table);
 
   DoubleTable.View of(DoubleTable table);

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Partition;
 import tessera.api.PublishedInput;
@@ -27,13 +26,6 @@ import tessera.frontier.protocol.Url;
  */
 final class FrontierPartition {
   /**
-   * Crawlers may ask for everything, and many at once, but all of a round's answers travel in one
-   * message, and what does not fit there is done again. So a partition puts off further large
-   * answers once it has filled its share of this.
-   */
-  private static final long ROUND_ANSWER_BYTES = 12 << 20;
-
-  /**
    * Where a partition's trees and counters stand.
    *
    * @param recoveries how many of its objects have saved this
@@ -45,7 +37,6 @@ final class FrontierPartition {
   }
 
   private final FrontierTables tables;
-  private final long shareBytes;
   private final long ownKey;
   private final long recoveries;
   private final Nodes nodes;
@@ -56,8 +47,6 @@ final class FrontierPartition {
   private final DeduplicationLog deduplicationLog;
   private Settings settings;
   private Nodes.Saved savedNodes;
-  private long answeredBytes;
-  private boolean listedThisRound;
   private Optional<String> whyFull = Optional.empty();
 
   /** The round in which it was built, until that goes on. */
@@ -65,7 +54,6 @@ final class FrontierPartition {
 
   FrontierPartition(FrontierTables tables, Optional<PublishedInput> ranks, Partition partition) {
     this.tables = tables;
-    shareBytes = ROUND_ANSWER_BYTES / partition.count();
     RoundWrites round = tables.open().apply(partition);
     firstRound = round;
     ownKey = FrontierTables.key(partition.index(), 0);
@@ -110,8 +98,7 @@ final class FrontierPartition {
     leases.expire(round, (held, date) -> reschedule(round, queues, held, date));
     order.beginRound(partition);
     whyFull = partition.whyFull();
-    answeredBytes = 0;
-    listedThisRound = false;
+    AnswerRoom room = new AnswerRoom(partition);
     List<Optional<Command>> commands =
         envelopes.stream()
             .map(each -> each.open().filter(_ -> each.partitions() == partition.count()))
@@ -123,7 +110,7 @@ final class FrontierPartition {
           envelopes.get(at).partitions() == partition.count()
               ? commands
                   .get(at)
-                  .map(it -> hasNumbersFor(round, it) ? run(round, it) : new Answer.Full())
+                  .map(it -> hasNumbersFor(round, it) ? run(round, room, it) : new Answer.Full())
                   .orElseGet(Answer.Unreadable::new)
               : new Answer.Resized(partition.count()));
     }
@@ -179,13 +166,13 @@ final class FrontierPartition {
         });
   }
 
-  private Answer run(RoundWrites round, Command command) {
+  private Answer run(RoundWrites round, AnswerRoom room, Command command) {
     return switch (command) {
       case Command.Put put -> putAll(round, put);
       case Command.Lease lease ->
           settings.active()
-              ? ifRoom(
-                  new LeaseBatch(round, queues, queueScheduler, leases, order, lease, shareBytes)
+              ? room.answer(lease.roomBytes(),
+                  new LeaseBatch(round, queues, queueScheduler, leases, order, lease, room.shareBytes)
                       ::make)
               : new Answer.Leased(List.of(), 0, false, 0);
       case Command.Delivered(long token, long termMillis) ->
@@ -196,13 +183,13 @@ final class FrontierPartition {
           deduplicationLog.once(round, once, () -> make(round, once.change()));
       case Command.Total total -> QueueQueries.total(round, queues, total);
       case Command.TotalOfAll _ -> QueueQueries.totalOfAll(queues);
-      case Command.ListQueues list -> ifRoom(() -> QueueQueries.list(round, queues, list));
+      case Command.ListQueues list -> room.answer(() -> QueueQueries.list(round, queues, list));
       case Command.Search search -> QueueQueries.search(round, queues, search);
-      case Command.ListUrls list -> listUrls(round, list);
-      case Command.Find find -> ifRoom(() -> QueueQueries.find(round, queues, find));
+      case Command.ListUrls list -> room.page(() -> QueueQueries.listUrls(round, queues, list));
+      case Command.Find find -> room.answer(() -> QueueQueries.find(round, queues, find));
       case Command.AreFormer(List<QueueName> keys) ->
           new Answer.Former(keys.stream().filter(round.isFormerKey()).toList());
-      case Command.ListCrawls list -> ifRoom(() -> QueueQueries.crawls(queues, list, shareBytes));
+      case Command.ListCrawls list -> room.answer(() -> QueueQueries.crawls(queues, list, room.shareBytes));
       case Command.IsActive _ -> new Answer.Activity(settings.active());
     };
   }
@@ -211,26 +198,6 @@ final class FrontierPartition {
   private int extend(RoundWrites round, Command.Extend asked) {
     long millis = asked.termMillis() + asked.graceMillis();
     return leases.renew(round, new Leases.Saved(asked.token(), millis, 0)).size();
-  }
-
-  private Answer ifRoom(Supplier<Answer> bulky) {
-    if (answeredBytes >= shareBytes) {
-      return new Answer.Later();
-    }
-    Answer answer = bulky.get();
-    answeredBytes += Answer.CODEC.encode(answer).length;
-    return answer;
-  }
-
-  /**
-   * One page a round, outside the share: a page can be larger than that, and would delay leases.
-   */
-  private Answer listUrls(RoundWrites round, Command.ListUrls list) {
-    if (listedThisRound) {
-      return new Answer.Later();
-    }
-    listedThisRound = true;
-    return QueueQueries.listUrls(round, queues, list);
   }
 
   private Answer putAll(RoundWrites round, Command.Put asked) {

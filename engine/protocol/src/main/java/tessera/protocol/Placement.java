@@ -11,6 +11,9 @@ import java.util.stream.IntStream;
  * @param machines each worker's machine
  */
 public record Placement(int[] owners, List<Machine> machines) {
+  /** A round's replies are copied about eight times by the worker at the root of the tree. */
+  private static final int SERVING_ROUND_FRACTION = 64;
+
   /**
    * A worker's host, as it advertises it, its threads, and the heap that it has in all.
    *
@@ -28,6 +31,15 @@ public record Placement(int[] owners, List<Machine> machines) {
         machines.stream()
             .map(each -> new Machine(each.host, each.threads, each.wholeHeapBytes))
             .toList());
+  }
+
+  /**
+   * How many bytes of requests, and as many of replies, a round of serving may have. All of them
+   * may pass through any one worker.
+   */
+  public long servingRoundBytes() {
+    long leastHeapBytes = machines.stream().mapToLong(Machine::heapBytes).min().orElseThrow();
+    return Math.max(1, leastHeapBytes / SERVING_ROUND_FRACTION);
   }
 
   public int partitions() {

@@ -41,6 +41,8 @@ final class FakeFrontier implements FrontierJob {
   volatile long reads;
 
   volatile Optional<String> whyFull = Optional.empty();
+  volatile long replyRoomBytes = Long.MAX_VALUE;
+  private long round;
 
   @SuppressWarnings("unchecked")
   FakeFrontier(int partitions) {
@@ -99,6 +101,7 @@ final class FakeFrontier implements FrontierJob {
         IntStream.range(0, envelopes.size())
             .boxed()
             .collect(Collectors.groupingBy(at -> envelopes.get(at).partition()));
+    round++;
     Answer[] answers = new Answer[envelopes.size()];
     for (Map.Entry<Integer, List<Integer>> own : byPartition.entrySet()) {
       List<Envelope> requests = own.getValue().stream().map(envelopes::get).toList();
@@ -121,7 +124,9 @@ final class FakeFrontier implements FrontierJob {
                   case "index" -> index;
                   case "count" -> partitions;
                   case "nanoTime" -> nanos;
+                  case "round" -> round;
                   case "whyFull" -> whyFull;
+                  case "replyRoomBytes" -> replyRoomBytes;
                   case "update" -> aggregate += (long) arguments[1];
                   case "of" -> view((ObjectTable<?, ?>) arguments[0], index);
                   case "get" ->

@@ -67,6 +67,11 @@ record KernelPartition(
   }
 
   @Override
+  public long replyRoomBytes() {
+    return runner.placement.servingRoundBytes();
+  }
+
+  @Override
   public int count() {
     return runner.placement.partitions();
   }

@@ -67,6 +67,18 @@ class LargeRepliesTest {
     assertThat(third).isCompleted();
   }
 
+  @Test
+  void roundTakesNoMoreCallsThanItsLimitButAlwaysOne() {
+    for (int call = 0; call < 3; call++) {
+      calls.add(new Request.Call("job", "bulk", List.of(new byte[600_000])), _ -> {});
+    }
+
+    calls.limitRounds(1 << 20);
+    assertThat(nextRound().resultNow()).hasSize(2);
+    calls.limitRounds(1);
+    assertThat(nextRound().resultNow()).hasSize(1);
+  }
+
   private void ask(int... mebibytes) {
     List<byte[]> requests = IntStream.of(mebibytes).mapToObj(Codec.INT::encode).toList();
     calls.add(new Request.Call("job", "bulk", requests), reply -> answers.add(reply.getClass()));

@@ -54,6 +54,7 @@ public final class CallQueue {
   private final List<Call> open = new ArrayList<>();
   private long openBytes;
   private long heldReplyBytes;
+  private long roundBytes = MAX_ROUND_BYTES;
 
   // How many of the open calls, from the first, have come at least so far.
   private int taken;
@@ -93,6 +94,11 @@ public final class CallQueue {
       openBytes += call.bytes;
       offer();
     }
+  }
+
+  /** From now on a round takes no further call once it has this much. */
+  public void limitRounds(long bytes) {
+    roundBytes = Math.min(bytes, MAX_ROUND_BYTES);
   }
 
   /** Hands over the next round's calls, as soon as there are any. */
@@ -233,7 +239,7 @@ public final class CallQueue {
       return;
     }
     int from = taken;
-    for (long bytes = 0; taken < open.size() && bytes < MAX_ROUND_BYTES; ) {
+    for (long bytes = 0; taken < open.size() && bytes < roundBytes; ) {
       bytes += open.get(taken++).bytes;
     }
     Consumer<List<Request.Call>> next = nextRound;

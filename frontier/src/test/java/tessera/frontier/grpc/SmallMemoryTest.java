@@ -1,0 +1,53 @@
+package tessera.frontier.grpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static tessera.frontier.grpc.Stubs.discovered;
+
+import crawlercommons.urlfrontier.Urlfrontier.StringList;
+import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
+import crawlercommons.urlfrontier.Urlfrontier.URLItem;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tessera.frontier.protocol.Answer;
+import tessera.frontier.protocol.Envelope;
+
+/** A job whose memory has room for few answers in a round. */
+class SmallMemoryTest {
+  private static final int ROOM_BYTES = 256 << 10;
+
+  private final FakeFrontier frontier = new FakeFrontier(32);
+  private final LongAccumulator mostAnsweredBytes = new LongAccumulator(Math::max, 0);
+
+  @ParameterizedTest
+  @CsvSource({"2000, 1700, 1.1", "100, 100000, 3.5"})
+  void everyUrlIsLeasedInRoundsThatFit(int count, int metadataBytes, double mostRooms) throws Exception {
+    frontier.replyRoomBytes = ROOM_BYTES;
+    List<String> urls = IntStream.range(0, count).mapToObj(i -> "http://host" + i + "/").toList();
+    StringList text = StringList.newBuilder().addValues("x".repeat(metadataBytes)).build();
+    List<String> leased = new ArrayList<>();
+
+    try (Stubs stubs = new Stubs(this::measuredRound)) {
+      stubs.put(
+          urls.stream()
+              .map(url -> discovered(URLInfo.newBuilder().setUrl(url).putMetadata("t", text).build()))
+              .toArray(URLItem[]::new));
+      for (List<String> some = stubs.get(); !some.isEmpty(); some = stubs.get()) {
+        leased.addAll(some);
+      }
+    }
+
+    assertThat(leased).containsExactlyInAnyOrderElementsOf(urls);
+    assertThat(mostAnsweredBytes.get()).isLessThan((long) (mostRooms * ROOM_BYTES));
+  }
+
+  private List<Answer> measuredRound(List<Envelope> envelopes) {
+    List<Answer> answers = frontier.call(envelopes);
+    mostAnsweredBytes.accumulate(
+        answers.stream().mapToLong(answer -> Answer.CODEC.encode(answer).length).sum());
+    return answers;
+  }
+}
