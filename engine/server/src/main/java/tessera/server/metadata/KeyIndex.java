@@ -1,6 +1,5 @@
 package tessera.server.metadata;
 
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -13,6 +12,8 @@ import java.util.TreeSet;
 import java.util.function.BiFunction;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
+import tessera.server.metadata.ZnodeLayout.Chunked;
+import tessera.server.metadata.ZnodeLayout.Stored;
 
 /** Which keys and chunks exist, for one term. Turns changes into ZooKeeper's operations. */
 final class KeyIndex {
@@ -24,9 +25,29 @@ final class KeyIndex {
   /** No longer than the name of its chunks would be. */
   private static final int ALWAYS_INLINE_BYTES = 32;
 
+  /** A smaller value is as quickly written whole. */
+  private static final int LEAST_DELTA_VALUE_BYTES = 32 << 10;
+
+  /** The next leader reads and applies them one by one. */
+  private static final int MOST_DELTAS = 256;
+
+  /** A large value that this term has written in place of another, and so is likely to change. */
+  private record Changing(byte[] value, List<Chunked> parts) {
+    /** Deltas may take as much as the value, so a whole one at most doubles what is written. */
+    Optional<byte[]> deltaTo(byte[] next) {
+      if (parts.size() > MOST_DELTAS) {
+        return Optional.empty();
+      }
+      long earlierBytes = parts.stream().skip(1).mapToLong(Chunked::bytes).sum();
+      return Optional.of(Delta.between(value, next))
+          .filter(delta -> earlierBytes + 2L * delta.length <= next.length);
+    }
+  }
+
   private final ZnodeLayout layout;
   private final long term;
   private final Map<String, List<String>> chunksByKey = new HashMap<>();
+  private final Map<String, Changing> changing = new HashMap<>();
   private final Set<String> orphans = new TreeSet<>();
   private long chunkedValues;
 
@@ -41,7 +62,7 @@ final class KeyIndex {
     Map<String, byte[]> values = new TreeMap<>();
     orphans.addAll(session.children(layout.chunks()));
     for (String key : session.children(layout.values())) {
-      ZnodeLayout.Stored stored = ZnodeLayout.Stored.decode(session.read(layout.value(key)).data());
+      Stored stored = Stored.decode(session.read(layout.value(key)).data());
       values.put(key, upgrade.apply(key, read(session, stored)));
       chunksByKey.put(key, stored.chunks());
       stored.chunks().forEach(orphans::remove);
@@ -49,18 +70,12 @@ final class KeyIndex {
     return values;
   }
 
-  private byte[] read(Session session, ZnodeLayout.Stored stored)
-      throws KeeperException, InterruptedException {
-    return switch (stored) {
-      case ZnodeLayout.Inline inline -> inline.value();
-      case ZnodeLayout.Chunked chunked -> {
-        ByteBuffer value = ByteBuffer.allocate(chunked.bytes());
-        for (String chunk : chunked.chunks()) {
-          value.put(session.read(layout.chunk(chunk)).data());
-        }
-        yield value.array();
-      }
-    };
+  private byte[] read(Session session, Stored stored) throws KeeperException, InterruptedException {
+    Map<String, byte[]> contents = new HashMap<>();
+    for (String chunk : stored.chunks()) {
+      contents.put(chunk, session.read(layout.chunk(chunk)).data());
+    }
+    return stored.value(contents);
   }
 
   /**
@@ -70,41 +85,72 @@ final class KeyIndex {
    * @param changes each key's new value, or none to delete it
    */
   List<List<Op>> plan(Map<String, Optional<byte[]>> changes) {
-    List<List<Op>> requests = new ArrayList<>();
-    List<Op> last = new ArrayList<>();
-    int room = INLINE_BYTES;
-    for (Map.Entry<String, Optional<byte[]>> change : changes.entrySet()) {
-      String path = layout.value(change.getKey());
-      List<String> replaced = chunksByKey.remove(change.getKey());
+    Plan plan = new Plan();
+    changes.forEach(plan::add);
+    plan.requests.add(plan.last);
+    return plan.requests;
+  }
+
+  /** The requests of one write, while they are being gathered. */
+  private final class Plan {
+    private final List<List<Op>> requests = new ArrayList<>();
+    private final List<Op> last = new ArrayList<>();
+    private int roomBytes = INLINE_BYTES;
+
+    void add(String key, Optional<byte[]> value) {
+      String path = layout.value(key);
+      Optional<Changing> earlier = Optional.ofNullable(changing.remove(key));
+      List<String> replaced = chunksByKey.remove(key);
       if (replaced != null) {
         orphans.addAll(replaced);
       }
-      if (change.getValue().isPresent()) {
-        byte[] value = change.getValue().get();
-        boolean inline = value.length <= Math.clamp(room, ALWAYS_INLINE_BYTES, INLINE_BYTES);
-        ZnodeLayout.Stored stored = inline ? new ZnodeLayout.Inline(value) : chunk(value, requests);
+      if (value.isPresent()) {
+        boolean changes = replaced != null && value.get().length >= LEAST_DELTA_VALUE_BYTES;
+        Stored stored = changes ? storeChange(key, earlier, value.get()) : store(value.get());
         byte[] node = stored.encode();
-        room -= node.length;
+        roomBytes -= node.length;
         last.add(replaced == null ? Session.create(path, node) : Op.setData(path, node, -1));
-        chunksByKey.put(change.getKey(), stored.chunks());
+        List<String> chunks = stored.chunks();
+        chunksByKey.put(key, chunks);
+        chunks.forEach(orphans::remove);
       } else if (replaced != null) {
         last.add(Op.delete(path, -1));
       }
     }
-    requests.add(last);
-    return requests;
-  }
 
-  private ZnodeLayout.Stored chunk(byte[] value, List<List<Op>> requests) {
-    ZnodeLayout.Chunked chunked = new ZnodeLayout.Chunked(term, chunkedValues++, value.length);
-    int start = 0;
-    for (String name : chunked.chunks()) {
-      int end = Math.min(value.length, start + ZnodeLayout.CHUNK_BYTES);
-      byte[] part = Arrays.copyOfRange(value, start, end);
-      requests.add(List.of(Session.create(layout.chunk(name), part)));
-      start = end;
+    private Stored store(byte[] value) {
+      boolean inline = value.length <= Math.clamp(roomBytes, ALWAYS_INLINE_BYTES, INLINE_BYTES);
+      return inline ? new ZnodeLayout.Inline(value) : chunk(value);
     }
-    return chunked;
+
+    private Stored storeChange(String key, Optional<Changing> earlier, byte[] value) {
+      // Each such node names all its parts, and very many of them would not fit in one request.
+      Optional<byte[]> delta = earlier.filter(_ -> roomBytes > 0).flatMap(it -> it.deltaTo(value));
+      List<Chunked> parts = new ArrayList<>();
+      delta.ifPresent(_ -> parts.addAll(earlier.orElseThrow().parts));
+      parts.add(chunk(delta.orElse(value)));
+      changing.put(key, new Changing(value, parts));
+      return delta.isPresent() ? new ZnodeLayout.WithDeltas(parts) : parts.getFirst();
+    }
+
+    /** Chunks that fit go with the last request, which spares a round trip. */
+    private Chunked chunk(byte[] value) {
+      Chunked chunked = new Chunked(term, chunkedValues++, value.length);
+      boolean fits = value.length <= roomBytes;
+      roomBytes -= fits ? value.length : 0;
+      int start = 0;
+      for (String name : chunked.chunks()) {
+        int end = Math.min(value.length, start + ZnodeLayout.CHUNK_BYTES);
+        Op create = Session.create(layout.chunk(name), Arrays.copyOfRange(value, start, end));
+        if (fits) {
+          last.add(create);
+        } else {
+          requests.add(List.of(create));
+        }
+        start = end;
+      }
+      return chunked;
+    }
   }
 
   boolean hasOrphans() {

@@ -1,6 +1,7 @@
 package tessera.server.metadata;
 
-import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
@@ -17,18 +18,18 @@ public final class TreeEntries {
   /** Empty too if the value is replaced while its chunks are read. */
   public static Optional<byte[]> read(DataTree tree, String key) {
     return data(tree, LAYOUT.value(key))
-        .flatMap(
-            node ->
-                switch (ZnodeLayout.Stored.decode(node)) {
-                  case ZnodeLayout.Inline inline -> Optional.of(inline.value());
-                  case ZnodeLayout.Chunked chunked -> join(tree, chunked);
-                });
+        .map(ZnodeLayout.Stored::decode)
+        .flatMap(stored -> valueOf(tree, stored));
   }
 
-  private static Optional<byte[]> join(DataTree tree, ZnodeLayout.Chunked chunked) {
-    ByteBuffer value = ByteBuffer.allocate(chunked.bytes());
-    chunked.chunks().forEach(chunk -> data(tree, LAYOUT.chunk(chunk)).ifPresent(value::put));
-    return value.hasRemaining() ? Optional.empty() : Optional.of(value.array());
+  private static Optional<byte[]> valueOf(DataTree tree, ZnodeLayout.Stored stored) {
+    Map<String, byte[]> contents = new HashMap<>();
+    for (String chunk : stored.chunks()) {
+      data(tree, LAYOUT.chunk(chunk)).ifPresent(bytes -> contents.put(chunk, bytes));
+    }
+    return contents.size() < stored.chunks().size()
+        ? Optional.empty()
+        : Optional.of(stored.value(contents));
   }
 
   private static Optional<byte[]> data(DataTree tree, String path) {

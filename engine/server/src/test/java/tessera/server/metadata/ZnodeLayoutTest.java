@@ -3,6 +3,7 @@ package tessera.server.metadata;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -17,7 +18,10 @@ class ZnodeLayoutTest {
         .asHexString()
         .isEqualTo("01" + "0000000000000002" + "0000000000000003" + "00020001");
     assertThat(chunked.chunks()).containsExactly("2-3-0", "2-3-1");
-    assertThatThrownBy(() -> ZnodeLayout.Stored.decode(new byte[] {2}))
+    assertThat(new ZnodeLayout.WithDeltas(List.of(chunked, chunked)).encode())
+        .asHexString()
+        .isEqualTo("02" + ("0000000000000002" + "0000000000000003" + "00020001").repeat(2));
+    assertThatThrownBy(() -> ZnodeLayout.Stored.decode(new byte[] {3}))
         .hasMessageContaining("later version");
   }
 }
