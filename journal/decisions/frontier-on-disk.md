@@ -99,7 +99,7 @@ No fourth copy is made within 10 s of a change of workers. On the nine workers t
 By the names of its snapshots, ZooKeeper took 57 to 80 transactions a second throughout, nearly all of them full chunks. A round took 16 of them on average before the death and 26 after, and carried 33,000 to 38,000 URLs.
 The leader's event loop used 61% of a core. In three of six stacks it was sorting every segment for `SpareCopies`, and in one it was encoding the manifest. The writes' own time was not measured, so this is an inference.
 
-**[A patch](../prototypes/bulk-load/fourth-copies.diff) that is not applied** has these changes, and a mode `bulk` for the benchmark. It changes no rule about how many copies an acknowledgement needs.
+**A patch, which [has since been applied](manifest-of-a-growing-frontier.md),** has these changes, and a mode `bulk` for the benchmark. It changes no rule about how many copies an acknowledgement needs.
 
 | Change | Without | With |
 |---|--:|--:|

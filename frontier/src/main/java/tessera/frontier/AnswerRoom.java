@@ -24,7 +24,8 @@ final class AnswerRoom {
 
   AnswerRoom(Partition partition) {
     this.partition = partition;
-    shareBytes = Math.ceilDiv(Math.min(partition.replyRoomBytes(), MAX_ROUND_BYTES), partition.count());
+    shareBytes =
+        Math.ceilDiv(Math.min(partition.replyRoomBytes(), MAX_ROUND_BYTES), partition.count());
   }
 
   /** Makes an answer, or puts it off. */

@@ -171,8 +171,10 @@ final class FrontierPartition {
       case Command.Put put -> putAll(round, put);
       case Command.Lease lease ->
           settings.active()
-              ? room.answer(lease.roomBytes(),
-                  new LeaseBatch(round, queues, queueScheduler, leases, order, lease, room.shareBytes)
+              ? room.answer(
+                  lease.roomBytes(),
+                  new LeaseBatch(
+                          round, queues, queueScheduler, leases, order, lease, room.shareBytes)
                       ::make)
               : new Answer.Leased(List.of(), 0, false, 0);
       case Command.Delivered(long token, long termMillis) ->
@@ -189,7 +191,8 @@ final class FrontierPartition {
       case Command.Find find -> room.answer(() -> QueueQueries.find(round, queues, find));
       case Command.AreFormer(List<QueueName> keys) ->
           new Answer.Former(keys.stream().filter(round.isFormerKey()).toList());
-      case Command.ListCrawls list -> room.answer(() -> QueueQueries.crawls(queues, list, room.shareBytes));
+      case Command.ListCrawls list ->
+          room.answer(() -> QueueQueries.crawls(queues, list, room.shareBytes));
       case Command.IsActive _ -> new Answer.Activity(settings.active());
     };
   }

@@ -24,7 +24,8 @@ class SmallMemoryTest {
 
   @ParameterizedTest
   @CsvSource({"2000, 1700, 1.1", "100, 100000, 3.5"})
-  void everyUrlIsLeasedInRoundsThatFit(int count, int metadataBytes, double mostRooms) throws Exception {
+  void everyUrlIsLeasedInRoundsThatFit(int count, int metadataBytes, double mostRooms)
+      throws Exception {
     frontier.replyRoomBytes = ROOM_BYTES;
     List<String> urls = IntStream.range(0, count).mapToObj(i -> "http://host" + i + "/").toList();
     StringList text = StringList.newBuilder().addValues("x".repeat(metadataBytes)).build();
@@ -33,7 +34,9 @@ class SmallMemoryTest {
     try (Stubs stubs = new Stubs(this::measuredRound)) {
       stubs.put(
           urls.stream()
-              .map(url -> discovered(URLInfo.newBuilder().setUrl(url).putMetadata("t", text).build()))
+              .map(
+                  url ->
+                      discovered(URLInfo.newBuilder().setUrl(url).putMetadata("t", text).build()))
               .toArray(URLItem[]::new));
       for (List<String> some = stubs.get(); !some.isEmpty(); some = stubs.get()) {
         leased.addAll(some);

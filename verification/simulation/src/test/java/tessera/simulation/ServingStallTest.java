@@ -12,6 +12,7 @@ import tessera.api.Partitioner;
 import tessera.api.ServedTable;
 import tessera.api.TableRequest;
 import tessera.protocol.Event;
+import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.testkit.world.World;
 
@@ -50,6 +51,30 @@ class ServingStallTest extends ServingCluster {
             .orElseThrow();
     assertThat(secondsOf(recovery, "seconds")).as("until rounds ran").isLessThan(stall - 2);
     assertThat(secondsOf(recovery, "lost_seconds")).isCloseTo(stall, within(1.0));
+  }
+
+  @Test
+  void lostSecondsIncludeAllOfALongRepairThatAdvances() {
+    try (var counters = new CountersCluster(1, 1, 4, 24_000)) {
+      // Too little room for fourth copies.
+      counters.cluster.workers().forEach(it -> it.disk().health().setFreeBytes(200 << 20));
+      counters.bePatient();
+      counters.update(90);
+      counters.cluster.workers().forEach(it -> it.setBandwidth(200_000));
+
+      counters.worker(3).kill();
+      double stall = counters.secondsOf(() -> counters.update(1));
+
+      counters.runFor(1);
+      Event recovery =
+          ((Reply.Progress) counters.ask(new Request.Watch("job", 0)))
+              .events().stream()
+                  .filter(it -> it.kind().equals("recovery"))
+                  .findFirst()
+                  .orElseThrow();
+      assertThat(secondsOf(recovery, "seconds")).as("until rounds ran").isLessThan(stall - 25);
+      assertThat(secondsOf(recovery, "lost_seconds")).isCloseTo(stall, within(2.0));
+    }
   }
 
   @Test

@@ -4,7 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.simulation.CountersCluster.filesOn;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
@@ -84,6 +88,41 @@ class SpareCopiesTest {
 
     assertThat(spared()).isEmpty();
     counters.requireEveryUpdate();
+  }
+
+  @Test
+  void smallSegmentsDoNotEachCostARoundTrip() {
+    counters = new CountersCluster(1, 1, 4, 500);
+    counters.update(60);
+    assertThat(spared()).as("before the workers have been stable for 10 s").isEmpty();
+    List<Machine> workers = counters.cluster.workers();
+    workers.forEach(one -> workers.forEach(other -> one.setDelayTo(other, 250_000_000)));
+
+    counters.runFor(20);
+
+    assertThat(spared()).isNotEmpty();
+    counters.requireEveryUpdate();
+  }
+
+  @Test
+  void busyJobRecordsSpareCopiesWithItsCheckpoints() {
+    counters = new CountersCluster(1, 1, 4);
+    counters.runFor(15);
+    Map<Long, Set<List<Manifest.SavedFile>>> versions = new HashMap<>();
+
+    for (int update = 0; update < 80; update++) {
+      BooleanSupplier acknowledged = counters.beginUpdate();
+      long next = counters.world.eventQueue().now() + 100_000_000;
+      counters.await(
+          () -> {
+            Manifest manifest = counters.manifest();
+            versions.computeIfAbsent(manifest.id(), _ -> new HashSet<>()).add(manifest.files());
+            return acknowledged.getAsBoolean() && counters.world.eventQueue().now() >= next;
+          });
+    }
+
+    assertThat(spared()).isNotEmpty();
+    assertThat(versions.values()).allMatch(ofOneCheckpoint -> ofOneCheckpoint.size() == 1);
   }
 
   @Test

@@ -346,6 +346,11 @@ public final class Dataset {
     index = null;
   }
 
+  /** A checkpoint with the fourth copies that are finished. The owner must record it at once. */
+  public Manifest withSpareCopies(Manifest checkpoint) {
+    return spareCopies.takeForCheckpoint().map(checkpoint::relocated).orElse(checkpoint);
+  }
+
   /** The owner is erasing its manifest from the metadata store. */
   public void recordErasure() {
     recording.add(Optional.empty());

@@ -31,7 +31,7 @@ import tessera.protocol.spi.Scheduler;
 /**
  * A holder's part in repairs: it copies checkpoint files to its own disk, and checks those that it
  * has. It also copies files into and out of backups. It does few tasks at a time, and each holds a
- * bounded part of one segment in memory. Runs on the event loop.
+ * bounded part of one file in memory. Runs on the event loop.
  */
 public final class FileCopier {
   /** What the leader asks for. */
@@ -270,11 +270,17 @@ public final class FileCopier {
     try (FileStore.Writer file = to.files().createIrreplaceable(to.locationOf(work.name))) {
       long end = 0;
       for (Source source : work.sources) {
+        ReadAhead ahead = new ReadAhead(reader, source, work.partBytes);
         for (Manifest.Segment segment : source.segments) {
           writeZeros(file, work.keepsOffsets ? segment.offset() - end : 0);
           end = segment.end();
+          Optional<byte[]> read = wanted.contains(id) ? ahead.next() : Optional.empty();
+          if (read.isPresent()) {
+            file.write(read.get());
+          }
           SegmentSearch search = new SegmentSearch(reader, source.file, segment);
-          boolean found = wanted.contains(id) && append(id, search, work.partBytes, file);
+          boolean found =
+              read.isPresent() || (wanted.contains(id) && append(id, search, work.partBytes, file));
           if (!wanted.contains(id)) {
             // Others are waiting behind it, and its directory may have been deleted.
             return new ReplicaReport(id, Outcome.FAILED, "it was withdrawn");

@@ -101,6 +101,6 @@ record FileCopies(SavedFile file, List<Copy> copies, Shared shared) {
   }
 
   int count(Predicate<Copy> counts) {
-    return file.copiesWhere(holder -> counts.test(copies.get(file.holders().indexOf(holder))));
+    return file.copiesAt(place -> counts.test(copies.get(place)));
   }
 }

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
@@ -79,14 +79,19 @@ public record Manifest(
     }
 
     int copiesWhere(Predicate<String> holderCounts) {
+      return copiesAt(place -> holderCounts.test(holders.get(place)));
+    }
+
+    /** The same, by the places of its holders. */
+    int copiesAt(IntPredicate holderCounts) {
       int present = 0;
-      for (String holder : holders) {
-        present += holderCounts.test(holder) ? 1 : 0;
+      for (int place = 0; place < holders.size(); place++) {
+        present += holderCounts.test(place) ? 1 : 0;
       }
       if (!isStriped()) {
         return present;
       }
-      int whole = holderCounts.test(holders.getFirst()) ? 1 : 0;
+      int whole = holderCounts.test(0) ? 1 : 0;
       int spareStripes = present - whole - stripes().width();
       return whole + Math.max(0, 1 + spareStripes);
     }
@@ -277,9 +282,21 @@ public record Manifest(
 
   /** The segments that are in use, in the order in which they lie in their checkpoint files. */
   public Map<SavedFileName, List<Segment>> segmentsByFile() {
-    return segments()
-        .sorted(Comparator.comparingLong(Segment::offset))
-        .collect(Collectors.groupingBy(Segment::file));
+    return segmentsByFile(_ -> true);
+  }
+
+  /** The same, of some files. */
+  Map<SavedFileName, List<Segment>> segmentsByFile(Predicate<SavedFileName> wanted) {
+    Map<SavedFileName, List<Segment>> byFile = new HashMap<>();
+    for (Chain chain : chains) {
+      for (Segment segment : chain.segments) {
+        if (wanted.test(segment.file)) {
+          byFile.computeIfAbsent(segment.file, _ -> new ArrayList<>()).add(segment);
+        }
+      }
+    }
+    byFile.values().forEach(ofFile -> ofFile.sort(Comparator.comparingLong(Segment::offset)));
+    return byFile;
   }
 
   private static List<SavedFile> neededBy(List<Chain> chains, List<SavedFile> files) {

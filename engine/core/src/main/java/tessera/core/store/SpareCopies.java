@@ -27,6 +27,9 @@ import tessera.protocol.SavedFileName;
  * repair would copy in about a second. Beyond that, its oldest files are copied to four workers
  * under new names, as in a {@link Repair}, which goes first. The three that have a large file only
  * link it to its new name. Small files are joined into one.
+ *
+ * <p>A manifest is written whole, and clients wait behind each write. So finished copies are
+ * recorded with the job's next checkpoint, and by themselves only if none comes.
  */
 final class SpareCopies {
   static final int COPIES = ReplicaSet.COPIES + 1;
@@ -41,6 +44,8 @@ final class SpareCopies {
   private static final int BATCHES_PER_WORKER = 8;
 
   private static final int REVIEW_TICKS = Ticks.PER_SECOND / 3;
+
+  private static final int CHECKPOINT_PATIENCE_TICKS = Ticks.PER_SECOND;
 
   /** Its sources are pinned, since a checkpoint may do without some of them meanwhile. */
   private record Batch(List<SavedFile> sources, Copy copy, Runnable unpin) {
@@ -59,6 +64,7 @@ final class SpareCopies {
   private List<Member> candidates = List.of();
 
   private long notBeforeTick;
+  private long awaitsCheckpointUntilTick;
 
   SpareCopies(Store store, Dataset dataset) {
     this.store = store;
@@ -95,6 +101,27 @@ final class SpareCopies {
     if (store.clock.now() % REVIEW_TICKS != 0) {
       return;
     }
+    Optional<Dataset.Owner> owner = reviewCandidates();
+    if (candidates.size() >= COPIES) {
+      if (store.clock.now() >= awaitsCheckpointUntilTick) {
+        takeFinished().ifPresent(owner.orElseThrow()::relocate);
+      }
+      beginBatches(dataset.latest().orElseThrow());
+      advanceBatches();
+    }
+  }
+
+  /** The finished copies, which the caller must record in this turn of the event loop. */
+  Optional<List<Manifest.Relocation>> takeForCheckpoint() {
+    awaitsCheckpointUntilTick = store.clock.now() + CHECKPOINT_PATIENCE_TICKS;
+    if (!batches.isEmpty()) {
+      reviewCandidates();
+    }
+    return takeFinished();
+  }
+
+  /** Ends the batches if their targets may have changed. Returns the owner, if it gets copies. */
+  private Optional<Dataset.Owner> reviewCandidates() {
     Optional<Dataset.Owner> owner =
         dataset
             .ownerForRepair()
@@ -108,39 +135,41 @@ final class SpareCopies {
       batches.clear();
       candidates = usable;
     }
-    if (candidates.size() >= COPIES) {
-      recordFinished(owner.orElseThrow());
-      beginBatches(dataset.latest().orElseThrow());
-      for (Batch batch : batches) {
-        batch.copy.advance(candidates, COPIES, targets -> targets.size() == COPIES);
-      }
+    return owner;
+  }
+
+  private void advanceBatches() {
+    for (Batch batch : batches) {
+      batch.copy.advance(candidates, COPIES, targets -> targets.size() == COPIES);
     }
   }
 
-  private void recordFinished(Dataset.Owner owner) {
+  private Optional<List<Manifest.Relocation>> takeFinished() {
     List<Batch> finished = batches.stream().filter(each -> each.copy.isDurable()).toList();
-    if (!finished.isEmpty()) {
-      owner.relocate(finished.stream().map(each -> each.copy.relocation()).toList());
-      batches.removeAll(finished);
-      finished.forEach(each -> each.unpin.run());
-    }
+    batches.removeAll(finished);
+    finished.forEach(each -> each.unpin.run());
+    return Optional.of(finished.stream().map(each -> each.copy.relocation()).toList())
+        .filter(relocations -> !relocations.isEmpty());
   }
 
   private void beginBatches(Manifest manifest) {
     Census census = dataset.census();
     Set<SavedFile> begun =
         batches.stream().flatMap(each -> each.sources.stream()).collect(Collectors.toSet());
-    Map<SavedFileName, List<Segment>> live = manifest.segmentsByFile();
+    List<SavedFile> lacking =
+        manifest.files().stream()
+            .filter(file -> !file.isShared() && !begun.contains(file))
+            .filter(file -> census.of(file).remaining() < COPIES)
+            .sorted(Comparator.comparingLong(file -> file.name().checkpoint()))
+            .toList();
+    Set<SavedFileName> names = lacking.stream().map(SavedFile::name).collect(Collectors.toSet());
+    Map<SavedFileName, List<Segment>> live = manifest.segmentsByFile(names::contains);
     Map<Set<Member>, List<Source>> backlogs = new LinkedHashMap<>();
-    manifest.files().stream()
-        .filter(file -> !file.isShared() && !begun.contains(file))
-        .filter(file -> census.of(file).remaining() < COPIES)
-        .sorted(Comparator.comparingLong(file -> file.name().checkpoint()))
-        .forEach(
-            file ->
-                backlogs
-                    .computeIfAbsent(Set.copyOf(census.liveHolders(file)), _ -> new ArrayList<>())
-                    .add(new Source(file, live.getOrDefault(file.name(), List.of()))));
+    for (SavedFile file : lacking) {
+      backlogs
+          .computeIfAbsent(Set.copyOf(census.liveHolders(file)), _ -> new ArrayList<>())
+          .add(new Source(file, live.getOrDefault(file.name(), List.of())));
+    }
     for (List<Source> backlog : backlogs.values()) {
       if (batches.size() < BATCHES_PER_WORKER * candidates.size()) {
         Map<Boolean, List<Source>> oldest =

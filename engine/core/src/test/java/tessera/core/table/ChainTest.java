@@ -121,6 +121,25 @@ class ChainTest {
   }
 
   @Test
+  void segmentsOfABulkLoadAreFewAndAreJoinedAboutOnce() throws IOException {
+    int each = 800;
+    int checkpoints = 500;
+    NumberPartition partition = hashed();
+    long written = 0;
+    int longest = 0;
+    for (long first = 0; first < (long) checkpoints * each; first += each) {
+      LongStream.range(first, first + each).forEach(key -> update(partition, key, 1));
+      partition.commit();
+      written += chain.save(partition.snapshot(0, 0));
+      longest = Math.max(longest, chain.segments.size());
+    }
+
+    assertThat(longest).isLessThan(60);
+    assertThat(written).isLessThan(chain.bytes() * 5 / 2);
+    checkRestores(contents(partition), hashed());
+  }
+
+  @Test
   void aSnapshotSurvivesItsWholeTableBeingRewrittenManyTimes() throws IOException {
     NumberPartition partition = hashed();
     fill(partition, 50_000, () -> 1);

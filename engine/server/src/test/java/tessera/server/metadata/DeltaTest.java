@@ -11,9 +11,12 @@ import org.junit.jupiter.api.Test;
 class DeltaTest {
   @Test
   void storedDeltaKeepsItsMeaningAndFitsOnlyItsOwnValue() {
-    byte[] stored = HexFormat.of().parseHex("12" + "f9b5cbcf03" + "04" + "0431320206" + "08363738390000");
+    byte[] stored =
+        HexFormat.of().parseHex("12" + "f9b5cbcf03" + "04" + "0431320206" + "08363738390000");
 
-    assertThat(Delta.apply("-345-".getBytes(US_ASCII), stored)).asString(US_ASCII).isEqualTo("123456789");
+    assertThat(Delta.apply("-345-".getBytes(US_ASCII), stored))
+        .asString(US_ASCII)
+        .isEqualTo("123456789");
     assertThatThrownBy(() -> Delta.apply("-346-".getBytes(US_ASCII), stored))
         .hasMessageContaining("checksum");
   }

@@ -59,7 +59,9 @@ class KeyIndexTest {
       collect();
     }
 
-    expected.keySet().forEach(key -> index.plan(Map.of(key, Optional.empty())).forEach(nodes::apply));
+    expected
+        .keySet()
+        .forEach(key -> index.plan(Map.of(key, Optional.empty())).forEach(nodes::apply));
     collect();
     assertThat(nodes.data).isEmpty();
   }
@@ -118,7 +120,8 @@ class KeyIndexTest {
       long before = writtenBytes;
       for (Op operation : operations) {
         switch (operation.toRequestRecord()) {
-          case CreateRequest create -> assertThat(put(create.getPath(), create.getData())).isFalse();
+          case CreateRequest create ->
+              assertThat(put(create.getPath(), create.getData())).isFalse();
           case SetDataRequest set -> assertThat(put(set.getPath(), set.getData())).isTrue();
           default -> assertThat(data.remove(operation.getPath())).isNotNull();
         }

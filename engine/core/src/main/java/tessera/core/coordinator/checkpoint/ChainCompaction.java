@@ -56,7 +56,7 @@ public record ChainCompaction(
   /** Bounds the messages of one checkpoint. The next one goes on with the rest. */
   private static final int MAX_REWRITES = 1 << 17;
 
-  private record Use(SegmentRewrite rewrite, long bytes) {}
+  private record Use(SavedFileName file, SegmentRewrite rewrite, long bytes) {}
 
   public ChainCompaction(EpochPlan plan, long epoch, boolean serves) {
     this(
@@ -75,20 +75,25 @@ public record ChainCompaction(
   /** The same. {@code keepsInherited} is for a time when new files are costly to keep. */
   public Map<Integer, List<SegmentRewrite>> choose(
       Manifest base, Predicate<SavedFile> isSafe, boolean keepsInherited) {
-    Map<SavedFileName, List<Use>> uses = uses(base);
     List<SavedFile> unsafe = base.files().stream().filter(isSafe.negate()).toList();
-    Set<SegmentRewrite> chosen = rewritesOf(base, unsafe);
+    Set<SegmentRewrite> chosen = new LinkedHashSet<>();
+    usesOf(base, unsafe).forEach(use -> chosen.add(use.rewrite));
     Stream<SavedFile> inherited =
         base.files().stream()
             .filter(file -> ownDisks && !keepsInherited && file.name().checkpoint() < epoch)
             .filter(file -> file.isStriped() || file.holders().size() <= ReplicaSet.COPIES)
             .sorted(Comparator.comparingInt(file -> file.copiesAmong(members)));
     long[] spent = new long[members.size()];
-    for (SavedFile file :
-        Stream.of(unsafe.stream(), inherited, wasteful(base, uses))
+    Map<SavedFileName, Long> movable = movableBytes(base);
+    List<SavedFile> toFree =
+        Stream.of(unsafe.stream(), inherited, wasteful(base, movable))
             .flatMap(each -> each)
+            .filter(file -> movable.containsKey(file.name()))
             .distinct()
-            .toList()) {
+            .toList();
+    Map<SavedFileName, List<Use>> uses =
+        usesOf(base, toFree).stream().collect(Collectors.groupingBy(Use::file));
+    for (SavedFile file : toFree) {
       for (Use use : uses.getOrDefault(file.name(), List.of())) {
         int owner = owners[use.rewrite.partition()];
         if (spent[owner] < paceBytes) {
@@ -105,24 +110,25 @@ public record ChainCompaction(
   }
 
   /** What it takes to do without these files. */
-  private static Set<SegmentRewrite> rewritesOf(Manifest base, List<SavedFile> files) {
+  private static List<Use> usesOf(Manifest base, List<SavedFile> files) {
     Set<SavedFileName> names = files.stream().map(SavedFile::name).collect(Collectors.toSet());
-    Set<SegmentRewrite> rewrites = new LinkedHashSet<>();
+    List<Use> uses = new ArrayList<>();
     for (Chain chain : names.isEmpty() ? List.<Chain>of() : base.chains()) {
       for (int position = 0; position < chain.segments().size(); position++) {
-        if (names.contains(chain.segments().get(position).file())) {
-          rewrites.add(rewriteOf(chain, position));
+        Manifest.Segment segment = chain.segments().get(position);
+        if (names.contains(segment.file())) {
+          uses.add(new Use(segment.file(), rewriteOf(chain, position), segment.bytes()));
         }
       }
     }
-    return rewrites;
+    return uses;
   }
 
   /**
    * Enough files to bring the waste within its bound, best first. Older files are preferred, as in
    * a log-structured file system: the live data in a young file will soon be dropped anyway.
    */
-  private Stream<SavedFile> wasteful(Manifest base, Map<SavedFileName, List<Use>> uses) {
+  private Stream<SavedFile> wasteful(Manifest base, Map<SavedFileName, Long> movable) {
     record Waste(SavedFile file, long dead, double worth) {}
     List<Waste> wastes = new ArrayList<>();
     long excess = -CHECKPOINTS_OF_SLACK * PACE_BYTES * members.size();
@@ -130,13 +136,16 @@ public record ChainCompaction(
       excess -= base.chains().stream().mapToLong(ChainCompaction::slackOf).sum();
     }
     for (SavedFile file : base.files()) {
-      long live = uses.getOrDefault(file.name(), List.of()).stream().mapToLong(Use::bytes).sum();
+      long live = movable.getOrDefault(file.name(), 0L);
       if (live > 0) {
         long dead = file.bytes() - live;
         double age = base.id() - file.name().checkpoint();
         wastes.add(new Waste(file, dead, age * dead / live));
         excess += dead - live / WASTE_FRACTION;
       }
+    }
+    if (excess <= 0) {
+      return Stream.empty();
     }
     wastes.sort(Comparator.comparingDouble(Waste::worth).reversed());
     int needed = 0;
@@ -158,30 +167,27 @@ public record ChainCompaction(
   }
 
   /**
-   * The segments of each file that can be freed. A saved input is too large to be written again
+   * The live bytes of each file that can be freed. A saved input is too large to be written again
    * without need. A chain that does not last must be written as a whole, which is done only for a
    * small one that would otherwise keep the dead segments of lasting ones.
    */
-  private static Map<SavedFileName, List<Use>> uses(Manifest base) {
-    Map<SavedFileName, List<Use>> uses = new HashMap<>();
+  private static Map<SavedFileName, Long> movableBytes(Manifest base) {
+    Map<SavedFileName, Long> live = new HashMap<>();
     Set<SavedFileName> fixed = new HashSet<>();
     boolean anyLasts =
         base.chains().stream().anyMatch(chain -> chain.lasting() && !chain.isInput());
     for (Chain chain : base.chains()) {
       boolean movable = !chain.isInput() && (chain.lasting() || (anyLasts && isSmall(chain)));
-      for (int position = 0; position < chain.segments().size(); position++) {
-        Manifest.Segment segment = chain.segments().get(position);
+      for (Manifest.Segment segment : chain.segments()) {
         if (movable) {
-          SegmentRewrite rewrite = rewriteOf(chain, position);
-          uses.computeIfAbsent(segment.file(), _ -> new ArrayList<>())
-              .add(new Use(rewrite, segment.bytes()));
+          live.merge(segment.file(), segment.bytes(), Long::sum);
         } else {
           fixed.add(segment.file());
         }
       }
     }
-    uses.keySet().removeAll(fixed);
-    return uses;
+    live.keySet().removeAll(fixed);
+    return live;
   }
 
   private static boolean isSmall(Chain chain) {

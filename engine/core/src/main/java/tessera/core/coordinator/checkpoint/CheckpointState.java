@@ -286,6 +286,7 @@ public final class CheckpointState {
     }
     recording = true;
     doubted.clear();
+    base = dataset.withSpareCopies(base);
     dataset.record(base);
     unpinBase.run();
     return Progress.RECORDING;

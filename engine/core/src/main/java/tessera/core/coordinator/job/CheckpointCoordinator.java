@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tessera.core.checkpoint.RestorePlan;
 import tessera.core.coordinator.checkpoint.CallQueue;
 import tessera.core.coordinator.checkpoint.ChainCompaction;
+import tessera.core.coordinator.checkpoint.CheckpointCosts;
 import tessera.core.coordinator.checkpoint.CheckpointState;
 import tessera.core.coordinator.checkpoint.HeldReplies;
 import tessera.core.coordinator.checkpoint.SavedHistory;
@@ -66,6 +67,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   private final Optional<SharedFiles> shared;
   final Dataset dataset;
   private final SavedHistory history;
+  private final CheckpointCosts costs;
 
   private Runnable onRecorded = () -> {};
   private BooleanSupplier holdsEvents = () -> false;
@@ -108,6 +110,8 @@ final class CheckpointCoordinator implements Dataset.Owner {
   /** When the tables were last restored, or a checkpoint of them was begun. */
   private long savedNanos;
 
+  private OptionalLong relocatedNanos = OptionalLong.empty();
+
   /** The worker whose file of the checkpoint in flight was the last to be durable. */
   private Optional<Field> slowest = Optional.empty();
 
@@ -135,6 +139,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
     owesInputNote = metadata.hasSavedInput() && storeLacksInput();
     history = new SavedHistory(metadata, dataset, pageBytes);
     state = new CheckpointState(metadata.spec().checkpointEvery(), dataset);
+    costs = new CheckpointCosts(metadata.spec().name());
     boolean serves = metadata.job().serves();
     shared =
         DatasetDirectory.shared(environment.files(), metadata.spec())
@@ -168,6 +173,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
   Optional<Manifest> epochBegan(Barrier barrier) {
     var compaction = new ChainCompaction(barrier.plan, barrier.epoch, metadata.job().serves());
     participants = Optional.of(new Participants(barrier, compaction));
+    if (metadata.job().serves()) {
+      calls.limitRounds(barrier.plan.placement().servingRoundBytes());
+    }
     Optional<Manifest> from = state.beginRestore();
     history.resume(from);
     return from;
@@ -419,6 +427,7 @@ final class CheckpointCoordinator implements Dataset.Owner {
   }
 
   private void record(Manifest manifest) {
+    long begunNanos = now();
     readsWaitedTicks = 0;
     readPatienceTicks = manifest.bytes() > 0 ? READ_PATIENCE_TICKS : readPatienceTicks;
     boolean savesInput = manifest.hasInput() && !metadata.hasSavedInput();
@@ -436,6 +445,9 @@ final class CheckpointCoordinator implements Dataset.Owner {
         metadata.job().serves() ? changes : metadata.events.flush(changes),
         () -> {
           long nanos = state.committed(now());
+          if (metadata.job().serves()) {
+            costs.add(manifest, nanos, now() - begunNanos, now());
+          }
           Optional<Field> lastWriter = slowest;
           heldEvent = () -> announce(dataset.recorded().orElse(manifest), nanos, lastWriter);
           announceIfDue();
@@ -494,9 +506,15 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return metadata.isIrreplaceable() ? Safety.Content.RESULT : Safety.Content.RECOMPUTABLE;
   }
 
+  /** When re-replication last replaced a file. */
+  OptionalLong relocatedNanos() {
+    return relocatedNanos;
+  }
+
   /** Records the result of re-replication. The old files are deleted only once that is written. */
   @Override
   public void relocate(List<Manifest.Relocation> relocations) {
+    relocatedNanos = OptionalLong.of(now());
     Manifest relocated = state.relocate(relocations);
     metadata.term.write(
         changeTo(relocated),

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.core.driver.EventFields;
@@ -157,10 +158,19 @@ final class Downtime {
     }
   }
 
-  /** A repair may never end, as beside a hung disk, so the event does not wait for it for ever. */
-  boolean isReportOverdue() {
+  /**
+   * A repair may never end, as beside a hung disk, so the event waits only while it advances.
+   *
+   * @param repairedNanos when it last replaced a file
+   */
+  boolean isReportOverdue(OptionalLong repairedNanos) {
     return unreported != null
-        && scheduler.nowNanos() - unreported.endedNanos > LONGEST_REPORT_DELAY.toNanos();
+        && isLongAgo(unreported.endedNanos)
+        && repairedNanos.stream().allMatch(this::isLongAgo);
+  }
+
+  private boolean isLongAgo(long nanos) {
+    return scheduler.nowNanos() - nanos > LONGEST_REPORT_DELAY.toNanos();
   }
 
   boolean hasUnreportedRecovery() {

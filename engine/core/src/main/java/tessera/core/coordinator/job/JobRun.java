@@ -320,7 +320,7 @@ public final class JobRun implements Launcher.Listener {
    */
   private void reportRecoveryOnceAnswering() {
     if (downtime.hasUnreportedRecovery()
-        && (downtime.isReportOverdue()
+        && (downtime.isReportOverdue(checkpoints.relocatedNanos())
             || !(metadata.job().serves() && checkpoints.replies.isStillRecovering()))) {
       reportRecovery();
     }

@@ -2,6 +2,7 @@ package tessera.core.table.log;
 
 import java.util.ArrayList;
 import java.util.List;
+import tessera.api.Partitioner;
 import tessera.core.table.partition.Segment;
 
 /**
@@ -17,6 +18,17 @@ final class LogChain {
   private static final int RUN_FRACTION = 32;
 
   private static final int MIN_RUN_LIMIT_BYTES = 64 << 10;
+
+  /**
+   * Segments of some tens of KiB fit in no such run until the log is large, and hundreds of them in
+   * each chain would slow every checkpoint. They are joined once, in a long run of up to this size.
+   */
+  private static final int LONG_RUN_LIMIT_BYTES = 1 << 20;
+
+  private static final int MIN_LONG_RUN = 24;
+
+  /** A long run is at most so many times the new segment, so a small change stays quick to save. */
+  private static final int LONG_RUN_FACTOR = 512;
 
   record Range(long from, long to, long bytes) {}
 
@@ -122,23 +134,28 @@ final class LogChain {
         dropsOldest, dropsNewest, out -> LogSegment.write(pinned, changed, out), log::unpin);
   }
 
-  /**
-   * The longest run whose oldest segment is at most a quarter of it, so rewriting makes headway.
-   */
+  /** The longest run whose oldest segment is a small part of it, so rewriting makes headway. */
   private int runToReplace(long newBytes) {
     long limit = Math.max(MIN_RUN_LIMIT_BYTES, map.log().recordBytes() / RUN_FRACTION);
+    long longLimit = Math.min(LONG_RUN_LIMIT_BYTES, LONG_RUN_FACTOR * newBytes);
     long total = newBytes;
     int longest = 0;
     for (int run = 1; run <= ranges.size(); run++) {
       long oldest = ranges.get(ranges.size() - run).bytes();
       total += oldest;
-      if (total > limit) {
+      if (total > Math.max(limit, longLimit)) {
         break;
       }
-      if (run >= MIN_RUN && 4 * oldest <= total) {
+      if ((total <= limit && run >= MIN_RUN && 4 * oldest <= total)
+          || (run >= leastLongRun() && 16 * oldest <= total)) {
         longest = run;
       }
     }
     return longest;
+  }
+
+  /** It differs between chains, or all would be written again in the same checkpoint. */
+  private int leastLongRun() {
+    return MIN_LONG_RUN + Math.floorMod(Partitioner.mix(ranges.getFirst().to()), MIN_LONG_RUN / 2);
   }
 }
