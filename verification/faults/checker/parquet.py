@@ -10,7 +10,7 @@ def reader():
 
 
 def rows(content):
-    table = reader().read_table(io.BytesIO(content))
+    table = reader().ParquetFile(io.BytesIO(content), pre_buffer=False).read(use_threads=False)
     return zip(*(column.to_pylist() for column in table.columns))
 
 

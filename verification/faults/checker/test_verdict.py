@@ -20,7 +20,7 @@ from .references.medley import Medley, Table
 from .references.pagerank import Continued, PageRank
 from .references.words import mix
 from .tolerance import Tolerance
-from .verdict import violations
+from .verdict import snapshots, violations
 from .verdict.frontier import _check_leases
 
 URL = "http://host/1"
@@ -322,6 +322,31 @@ class Leases(unittest.TestCase):
                 late = {"start": asked, "end": 6.5, "gateway": 1, "term": 4}
                 found = list(_check_leases([prompt, late], [], {0: [], 1: stalls}))
                 self.assertEqual(bool(found), overlap)
+
+
+class Snapshots(unittest.TestCase):
+    def test_only_the_state_of_one_instant_passes(self):
+        a, b, c = "http://h1/1", "http://h2/2", "http://h1/3"
+        orders = [
+            {"start": 0, "end": 1, "verb": "discover", "urls": [a, b], "version": 1},
+            {"start": 3, "end": 4, "verb": "complete", "urls": [b, c], "version": 2},
+            {"start": 5, "end": 6, "verb": "delete", "host": "h1"},
+            {"start": 8, "end": 9, "verb": "complete", "urls": [b], "version": 4},
+        ]
+        for urls, right in [
+            ([(a, 1), (b, 1)], True),
+            ([(a, 1), (b, 1), (c, 2)], True),
+            ([(a, 1), (b, 2), (c, 2)], True),
+            ([(b, 2)], True),
+            ([(a, 1)], False),
+            ([(b, 1)], False),
+            ([(b, 4)], False),
+            ([(a, 1), (b, None)], False),
+            ([(a, 1), (a, 1), (b, 1)], False),
+        ]:
+            with self.subTest(urls):
+                snapshot = {"start": 2, "end": 7, "by": "export", "urls": urls}
+                self.assertEqual(not list(snapshots.check({"order": orders, "snapshot": [snapshot]})), right)
 
 
 class Probe(unittest.TestCase):

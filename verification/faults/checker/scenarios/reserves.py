@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 
+from ..faults import hold
+from ..record import wait_until
 from ..references import undisturbed
 from ..strikes import KINDS, Strikes
 
@@ -12,15 +14,17 @@ MOST_JOBS = 8
 
 
 def reserves_on_bad_hardware(setting):
-    _run(setting, undisturbed.ranks(setting, urls=True, rounds=ROUNDS))
+    _run(setting, urls=True)
 
 
 def reserves_with_a_store(setting):
-    _run(setting, undisturbed.ranks(setting, rounds=ROUNDS), "--store", setting.files().location("store"))
+    _run(setting, urls=False, options=("--store", setting.files().location("store")))
 
 
-def _run(setting, reference, *options):
-    with setting.cluster(workers=5, isolated=True, controllers=3) as cluster:
+def _run(setting, urls, options=()):
+    cluster = setting.cluster(workers=5, isolated=True, controllers=3)
+    reference = undisturbed.ranks(setting, urls, ROUNDS)
+    with cluster:
         moves = Moves(cluster, setting.seed)
         causes = itertools.cycle([moves.newcomers, moves.slow_worker, moves.leaver, moves.former_owner])
         for number in range(MOST_JOBS):
@@ -61,14 +65,13 @@ class Moves:
             self._strike(job, self._draw.choice([slow, *self._cluster.workers]), slowness.close)
 
     def leaver(self, job):
-        """Notice ends a process, so the drain stands in for it."""
+        """It is drained, and then restarted so that it gets work again."""
         leaver = self._draw.choice(self._cluster.workers)
         drain = self._cluster.commands.start(self._cluster.logs / "drain.log", "drain", leaver.name)
         self._strike(job, self._draw.choice([leaver, *self._cluster.workers]))
         drain.kill()
         drain.wait()
-        with self._faults.kill([leaver], self._draw):
-            pass
+        hold(self._faults.kill([leaver], self._draw), 0)
 
     def former_owner(self, job):
         """A slow worker gives its partitions up, and keeps what it has loaded. Later it must take some back."""
@@ -85,14 +88,12 @@ class Moves:
         job.wait(lambda: job.events.of("moved", since), SECONDS_TO_MOVE)
 
     def _strike(self, job, worker, before=lambda: None):
-        def cause():
-            job.wait(seconds=0.03)
+        def moves():
             return "moving partitions" in str(self._strikes.job(job.name))
 
-        seen = []
-        job.wait(lambda: seen.append(cause()) or seen[-1], SECONDS_TO_MOVE)
+        seen = wait_until(lambda: moves() or job.status() is not None, SECONDS_TO_MOVE)
         before()
-        if any(seen):
+        if seen and job.status() is None:
             job.wait(seconds=self._draw.random() ** 2)
             self._cluster.recorder.add("cut_move", job=self._strikes.job(job.name))
             self._strikes.at(worker)
