@@ -17,7 +17,7 @@ Promises 40, 41, 80 and 85 were checked against this list for the first time: 40
 
 ## The runs
 
-`check` is `verification/faults/check`. The other scripts are in [`client-checks`](../../verification/faults/client-checks/README.md), and the promises are numbered as in [the saved list](../../verification/faults/promises-of-13fc7636.md). Most runs shared the six cores with one to three others.
+`check` is `verification/faults/check`. The other scripts are in [`client-checks`](../../verification/faults/client-checks/README.md), and the promises are numbered as in [the saved list](13fc7636-promises.md). Most runs shared the six cores with one to three others.
 
 | Run | Command | Outcome |
 |---|---|---|

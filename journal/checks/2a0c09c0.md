@@ -61,4 +61,4 @@ These were found by hand or in rehearsals:
 
 ## Not run
 
-`many_workers`; any cluster of more than 36 workers, such as the 132 of the last check; and all that [promises.md](../../verification/faults/promises.md#not-checked-here) lists as not checked.
+`many_workers`; any cluster of more than 36 workers, such as the 132 of the last check; and all that [promises.md](how-promises-were-checked.md#not-checked-here) lists as not checked.

@@ -27,4 +27,4 @@ at the same place as the unfixed case on e0dbc5b0. Without faults it succeeded, 
   `full_disks_under_input`, `large_checkpoint_files_on_racks`, `loading_into_full_heaps`, `no_good_copy`, `old_controllers`, `one_child_at_a_time`, `ordered_frontier`, `published_tables`, `renewal`,
   `replication_port_taken`, `restart_after_long_silence`, `restart_after_short_silence`, `rival_jobs`, `slow_from_the_start`, `slow_link`, `slow_worker`, `steadily_slow_worker`, `store_refuses`,
   `two_lost_in_turn` and `two_lost_together`. All held on e0dbc5b0.
-- `many_workers`, and all that [promises.md](../../verification/faults/promises.md#not-checked-here) lists as not checked.
+- `many_workers`, and all that [promises.md](how-promises-were-checked.md#not-checked-here) lists as not checked.

@@ -70,4 +70,4 @@ The fault tests and planted bugs that were changed since the last check were rev
 
 ## Not run
 
-`many_workers`; any cluster of more than 38 workers; and all that [promises.md](../../verification/faults/promises.md#not-checked-here) lists as not checked.
+`many_workers`; any cluster of more than 38 workers; and all that [promises.md](how-promises-were-checked.md#not-checked-here) lists as not checked.

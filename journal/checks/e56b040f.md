@@ -40,4 +40,4 @@ four that kept 30711: the two that had failed on 908c25a1, and the two that were
 ## Not run
 
 - `many_workers`, whose 130 workers and their executors fit on no one machine here. The run on 132 machines is of the same size, but does not judge `nobody-evicted`.
-- All that [promises.md](../../verification/faults/promises.md#not-checked-here) lists as not checked.
+- All that [promises.md](how-promises-were-checked.md#not-checked-here) lists as not checked.

@@ -4,7 +4,7 @@ Date: 2027-01-10. An independent check of [one-verdict](../decisions/one-verdict
 
 ## Promises and runs
 
-The promises are the rows on copies, `drain`, `notice` and `reads-go-on` in [promises.md](../../verification/faults/promises.md). Above all: what was acknowledged survives any two disks; no read is stale or undone; silence lowers no copies; reads go on while updates wait, and `status` says why.
+The promises are the rows on copies, `drain`, `notice` and `reads-go-on` in [promises.md](../checks/how-promises-were-checked.md). Above all: what was acknowledged survives any two disks; no read is stale or undone; silence lowers no copies; reads go on while updates wait, and `status` says why.
 Each run had three controllers, seed 1, and five cores of a busy machine. **No record shows a lost update, or a stale or undone read.** A read from which one update was removed by hand was caught.
 
 | Scenario | Faults | Updates, reads, discoveries | Verdict |

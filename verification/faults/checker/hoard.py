@@ -41,6 +41,8 @@ class Hoard:
         self._recorder, self._draw = recorder, random.Random(seed)
         self._versions = itertools.count(1)
         self._count = 0
+        # Each call goes to one of these, by its place among the addresses.
+        self.gateways = range(len(addresses))
 
     def close(self):
         self._client.kill()
@@ -53,21 +55,19 @@ class Hoard:
 
     def delete(self):
         host, start = f"h{self._draw.randrange(min(HOSTS, self._count))}", now()
-        done = self._insist(lambda: self._call("delete", host) == "done")
+        done = self._ask("delete", host) == "done"
         self._recorder.add("order", start, verb="delete", host=host, done=done)
 
     def offer(self, count):
         """Sends new URLs until a gateway answers, and returns those that it took. No order is recorded."""
-        notes, answers = [f"{url}={_note(url, 0)}" for url in self._new_urls(count)], []
-        self._insist(lambda: answers.append(self._call("discover", *notes)) or answers[-1] != "unanswered")
-        return answers[-1].split()
+        return (self._ask("discover", *(f"{url}={_note(url, 0)}" for url in self._new_urls(count))) or "").split()
 
     def list(self):
         """Returns the URLs. It is a snapshot, since no order is under way."""
-        start, answers = now(), []
-        if not self._insist(lambda: answers.append(self._call("list")) or answers[-1] != "unanswered"):
+        start = now()
+        if (answer := self._ask("list", 10 + self._count // 1000)) is None:
             return []
-        stored = [word.split("=") for word in answers[-1].split()]
+        stored = [word.split("=") for word in answer.split()]
         self._recorder.add("snapshot", start, by="list", urls=[(url, _version(url, note)) for url, note in stored])
         return [url for url, _ in stored]
 
@@ -117,6 +117,17 @@ class Hoard:
         done = self._insist(send)
         self._recorder.add("order", start, verb=verb, urls=urls, version=version, done=done)
 
+    def _ask(self, *words):
+        """The first answer, or None."""
+        answer = None
+
+        def answered():
+            nonlocal answer
+            answer = self._call(*words)
+            return answer != "unanswered"
+
+        return answer if self._insist(answered) else None
+
     def _insist(self, attempt):
         deadline = now() + SECONDS_TO_INSIST
         while not (done := attempt()) and now() < deadline:
@@ -126,7 +137,7 @@ class Hoard:
         return done
 
     def _call(self, *words):
-        print(*words, file=self._client.stdin, flush=True)
+        print(random.choice(self.gateways), *words, file=self._client.stdin, flush=True)
         if not (answer := self._client.stdout.readline()):
             raise OSError("the frontier's client has ended")
         return answer.strip()

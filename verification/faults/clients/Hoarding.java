@@ -10,38 +10,36 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.StringJoiner;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /**
- * Makes one call to the crawl "hoard" for each line of standard input, at any gateway, and prints
- * its answer as a line, or "unanswered". A URL's metadata is one note.
+ * Makes one call to the crawl "hoard" for each line of standard input, and prints its answer as a
+ * line, or "unanswered". A line begins with the number of a gateway. A URL's metadata is one note.
  *
  * <pre>
  * discover URL=NOTE...   the URLs that were acknowledged
  * complete URL=NOTE...   the same
  * delete HOST            "done"
- * list                   URL=NOTE for all that is stored
+ * list SECONDS           URL=NOTE for all that is stored
  * </pre>
  *
  * <p>Arguments: FRONTIER_ADDRESS,... FRONTIER_CREDENTIALS_DIR
  */
 public final class Hoarding {
   private static final String CRAWL = "hoard";
-  private static final int SECONDS_TO_LIST = 90;
 
   private Hoarding() {}
 
   public static void main(String[] arguments) throws Exception {
     var gateways = new Gateways(List.of(arguments[0].split(",")), Path.of(arguments[1]));
-    var random = new Random(1);
     for (String line; (line = IO.readln()) != null; ) {
-      int gateway = gateways.any(random);
+      List<String> words = List.of(line.split(" "));
+      int gateway = Integer.parseInt(words.getFirst());
       String answer;
       try {
-        answer = call(gateways, gateway, List.of(line.split(" ", -1)));
+        answer = call(gateways, gateway, words.subList(1, words.size()));
       } catch (StatusRuntimeException e) {
         System.err.println(e.getMessage());
         answer = "unanswered";
@@ -57,13 +55,11 @@ public final class Hoarding {
   private static String call(Gateways gateways, int gateway, List<String> words) {
     return switch (words.getFirst()) {
       case "list" -> {
-        // A gateway that is out of reach fails here, and sooner than a listing would.
-        gateways.at(gateway).getStats(queue("none"));
         var wanted = ListUrlParams.newBuilder().setCrawlID(CRAWL).setSize(Integer.MAX_VALUE);
         var listed = new StringJoiner(" ");
         gateways
             .at(gateway)
-            .withDeadlineAfter(SECONDS_TO_LIST, TimeUnit.SECONDS)
+            .withDeadlineAfter(Long.parseLong(words.get(1)), TimeUnit.SECONDS)
             .listURLs(wanted.build())
             .forEachRemaining(item -> listed.add(describe(item.getKnown().getInfo())));
         yield listed.toString();

@@ -105,6 +105,7 @@ class Succession:
         addresses = [f"{each.host}:{old.frontier_port}" for each in old.controllers + self.new.controllers]
         self._hoard = Hoard(old.commands, setting.recorder, old.logs, addresses, credentials, setting.seed)
         stack.callback(self._hoard.close)
+        self._hoard.gateways = range(3)
         self._hoard.discover(1000)
         self.editions.publish()
         # The successor has to outlast the load, though it starts later.
@@ -127,6 +128,7 @@ class Succession:
         self._link.symlink_to(new.commands.cluster)
         listed = wait_until(lambda: new.commands.job("counters").get("state") == "running", SECONDS_TO_BEGIN, 1)
         recorder.claim("from-store", listed, "the successor's jobs go on by themselves")
+        self._hoard.gateways = range(6)
         self._ledger.attach_again()
         self.go_on("in the successor")
 
@@ -153,6 +155,7 @@ class Succession:
         for machine in self.old.machines:
             machine.kill()
         del self._api.apis[0]
+        self._hoard.gateways = range(3, 6)
 
     def finish(self):
         """Whatever the old cluster has deleted in the store shows once every worker is erased."""
