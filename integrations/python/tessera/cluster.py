@@ -56,6 +56,7 @@ class Cluster:
         store: str | os.PathLike | None = None,
         partitions: int | None = None,
         memory: str | None = None,
+        priority: int | None = None,
         **options: Any,
     ) -> Job:
         """Submits a job, and returns once the cluster has accepted it.
@@ -77,9 +78,9 @@ class Cluster:
         if rerun and not attach:
             raise ValueError("rerun needs attach")
         name = name or _default_name(job)
-        jar, min_workers, checkpoint_every, checkpoints, store, partitions, memory = (
+        jar, min_workers, checkpoint_every, checkpoints, store, partitions, memory, priority = (
             None if value is False else value
-            for value in (jar, min_workers, checkpoint_every, checkpoints, store, partitions, memory)
+            for value in (jar, min_workers, checkpoint_every, checkpoints, store, partitions, memory, priority)
         )
         request: dict[str, Any] = {
             "code": job,
@@ -94,6 +95,7 @@ class Cluster:
             "store": None if store is None else _text(store),
             "partitions": partitions,
             "memory": memory,
+            "priority": priority,
         }
         # A call on a graph, which cancels its job when it is interrupted, even if it did not start that.
         owns_attached = options.pop("_owns_attached", False) and attach

@@ -212,6 +212,7 @@ final class Attach {
         && Locations.areSame(job.checkpoints(), wanted.checkpoints())
         && !lacksStore(job, wanted)
         && job.partitions() == wanted.partitions()
+        && job.priority() == wanted.priority()
         && job.memoryBytes() == wanted.memoryBytes();
   }
 

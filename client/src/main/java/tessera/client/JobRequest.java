@@ -24,6 +24,7 @@ public final class JobRequest {
   private String store = "";
   private int partitions;
   private long memoryBytes = JobSpec.DEFAULT_MEMORY;
+  private int priority;
   boolean attaches;
   boolean reruns;
 
@@ -115,6 +116,12 @@ public final class JobRequest {
     return this;
   }
 
+  /** Batch jobs of a lower priority give way to this one. By default 0; it may be negative. */
+  public JobRequest priority(int priority) {
+    this.priority = priority;
+    return this;
+  }
+
   /** It is the nodes' path, which this process may be unable to encode. */
   private static String absolute(String path) {
     String whole = path.startsWith("/") ? path : currentDirectory() + "/" + path;
@@ -164,6 +171,7 @@ public final class JobRequest {
             checkpoints,
             partitions,
             memoryBytes)
+        .withPriority(priority)
         .withStore(store);
   }
 }

@@ -51,7 +51,8 @@ final class JobEndpoints {
             "checkpoints",
             "store",
             "partitions",
-            "memory");
+            "memory",
+            "priority");
     JobSpec spec = ExportDefaults.addTo(specification(request.name(), body), request.leader());
     if (body.flag("attach")) {
       spec = request.leader().attach(spec, body.flag("rerun"));
@@ -89,6 +90,7 @@ final class JobEndpoints {
             memory
                 .map(size -> WorkerMemory.parseSize("memory", size))
                 .orElse(JobSpec.DEFAULT_MEMORY))
+        .withPriority(body.count("priority", Integer.MIN_VALUE, 0))
         .withStore(store.isEmpty() ? "" : Arguments.resolve(directory, store));
   }
 

@@ -66,6 +66,13 @@ final class JobOptions {
           "Bounds the job's process on each worker, heap and native, such as 12g, and waits until that is free. Input may exceed it, in files. By default the job may use what other jobs leave.")
   String memory = "";
 
+  @Option(
+      names = "--priority",
+      paramLabel = "N",
+      description =
+          "Batch jobs of a lower priority save a checkpoint, free their processors and memory, and go on after this one. By default 0; it may be negative.")
+  int priority;
+
   /** The job as a new submission. */
   JobSpec spec(String name, int workers) throws IOException {
     String directory = Path.of("").toAbsolutePath().toString();
@@ -81,6 +88,7 @@ final class JobOptions {
             checkpoints.isEmpty() ? "" : Arguments.resolve(directory, checkpoints),
             partitions,
             memory.isEmpty() ? JobSpec.DEFAULT_MEMORY : WorkerMemory.parseSize("--memory", memory))
+        .withPriority(priority)
         .withStore(store.isEmpty() ? "" : Arguments.resolve(directory, store));
   }
 

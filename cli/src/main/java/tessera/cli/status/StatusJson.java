@@ -154,6 +154,7 @@ public final class StatusJson {
         .put("waiting_for", job.waitingFor().stream().map(Status.Waiting::worker).toList())
         .put("waiting", job.waitingFor().stream().map(StatusJson::waiting).toList())
         .put("code", job.code())
+        .put("priority", job.priority())
         .put("detail", job.detail());
   }
 

@@ -113,6 +113,7 @@ class ThousandWorkers implements ClusterSource {
                 "nightly",
                 1,
                 "pagerank",
+                0,
                 state,
                 30,
                 0,

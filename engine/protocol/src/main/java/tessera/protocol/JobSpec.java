@@ -30,6 +30,7 @@ import tessera.protocol.encoding.Bytes;
  * @param inferred further arguments, which were found in its files when it was admitted
  * @param cluster sets its directories in shared storage apart from those of a job with the same
  *     name and submission on another cluster. It may be 0 if the submission is random
+ * @param priority batch jobs of a lower one give way to it. By default 0
  */
 public record JobSpec(
     String name,
@@ -46,7 +47,8 @@ public record JobSpec(
     @Since(9) Volumes volumes,
     @Since(9) String store,
     @Since(9) List<String> inferred,
-    @Since(10) long cluster) {
+    @Since(10) long cluster,
+    @Since(11) int priority) {
   public static final int NEVER = 0;
   public static final int AUTOMATIC = -1;
 
@@ -92,6 +94,7 @@ public record JobSpec(
         Volumes.NONE,
         "",
         List.of(),
+        0,
         0);
   }
 
@@ -113,7 +116,7 @@ public record JobSpec(
   }
 
   public JobSpec withPartitions(int count) {
-    return with(jar, arguments, count, volumes, store, inferred, cluster);
+    return with(jar, arguments, count, volumes, store, inferred, cluster, priority);
   }
 
   /** The digest that stands in place of a jar, in hexadecimal. */
@@ -136,25 +139,29 @@ public record JobSpec(
   }
 
   public JobSpec withJar(byte[] other) {
-    return with(other, arguments, partitions, volumes, store, inferred, cluster);
+    return with(other, arguments, partitions, volumes, store, inferred, cluster, priority);
   }
 
   public JobSpec withArguments(List<String> others) {
-    return with(jar, others, partitions, volumes, store, inferred, cluster);
+    return with(jar, others, partitions, volumes, store, inferred, cluster, priority);
   }
 
   public JobSpec withStore(String other) {
-    return with(jar, arguments, partitions, volumes, other, inferred, cluster);
+    return with(jar, arguments, partitions, volumes, other, inferred, cluster, priority);
   }
 
   public JobSpec withVolumes(Volumes other) {
-    return with(jar, arguments, partitions, other, store, inferred, cluster);
+    return with(jar, arguments, partitions, other, store, inferred, cluster, priority);
   }
 
   /** The same job, on the cluster with this id. */
   public JobSpec onCluster(String id) {
     long hash = HexFormat.fromHexDigitsToLong(Bytes.sha256(id.getBytes(UTF_8)), 0, 16);
-    return with(jar, arguments, partitions, volumes, store, inferred, hash);
+    return with(jar, arguments, partitions, volumes, store, inferred, hash, priority);
+  }
+
+  public JobSpec withPriority(int other) {
+    return with(jar, arguments, partitions, volumes, store, inferred, cluster, other);
   }
 
   public JobSpec plusInferred(List<String> more) {
@@ -165,7 +172,8 @@ public record JobSpec(
         volumes,
         store,
         Stream.concat(inferred.stream(), more.stream()).toList(),
-        cluster);
+        cluster,
+        priority);
   }
 
   /** Those that its declarations see. */
@@ -180,7 +188,8 @@ public record JobSpec(
       Volumes volumes,
       String store,
       List<String> inferred,
-      long cluster) {
+      long cluster,
+      int priority) {
     return new JobSpec(
         name,
         submission,
@@ -196,7 +205,8 @@ public record JobSpec(
         volumes,
         store,
         inferred,
-        cluster);
+        cluster,
+        priority);
   }
 
   /** A job's name becomes part of paths. */

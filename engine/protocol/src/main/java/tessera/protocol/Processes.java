@@ -26,7 +26,7 @@ public record Processes(
    * @param stamp rises at least whenever {@code wanted} changes, so that a late directive kills
    *     nothing
    * @param wanted oldest job first
-   * @param finished jobs that ran to their end, so that their executors may be used again
+   * @param finished jobs that ran to their end or gave way, so that their executors may be used again
    */
   public record Requests(long stamp, List<Request> wanted, List<Long> finished) {}
 

@@ -125,6 +125,7 @@ public record Status(
       String name,
       long id,
       String code,
+      int priority,
       JobState state,
       long round,
       long savedRound,

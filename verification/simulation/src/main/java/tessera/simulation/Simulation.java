@@ -16,6 +16,7 @@ import tessera.simulation.fault.Nemesis;
 import tessera.simulation.invariant.DrainedMeansUnneeded;
 import tessera.simulation.invariant.EnoughWorkersStay;
 import tessera.simulation.invariant.Invariant;
+import tessera.simulation.invariant.LowerJobsGiveWay;
 import tessera.simulation.invariant.NobodyIsEvicted;
 import tessera.simulation.invariant.NobodyIsGivenUp;
 import tessera.simulation.invariant.OnlySlowMachinesAreBlamed;
@@ -29,6 +30,7 @@ import tessera.simulation.workload.FrontierWorkload;
 import tessera.simulation.workload.InstrumentedWorkload;
 import tessera.simulation.workload.LedgerWorkload;
 import tessera.simulation.workload.LendingWorkload;
+import tessera.simulation.workload.Priorities;
 import tessera.simulation.workload.PublishingWorkload;
 import tessera.simulation.workload.Restorable;
 import tessera.simulation.workload.SpillingWorkload;
@@ -126,6 +128,9 @@ public final class Simulation {
   /** In the billion seeds from this one, every job is a frontier with so little memory too. */
   public static final long FIRST_FRONTIER_SEED = 782_000_000_000L;
 
+  /** In the billion seeds from this one, several jobs have priorities. */
+  public static final long FIRST_PRIORITY_SEED = 800_000_000_000L;
+
   private static final Map<Long, List<Fault>> FAVOURED_FAULTS =
       Map.of(
           FIRST_LOST_SPILLING_SEED,
@@ -210,7 +215,9 @@ public final class Simulation {
       kind = SLOW_MACHINE_KIND;
     } else if (firstSeedOfRange == FIRST_STEADY_SEED) {
       kind = STEADY_KIND;
-    } else if (firstSeedOfRange == FIRST_LENDING_SEED || firstSeedOfRange == FIRST_UNEVEN_SEED) {
+    } else if (firstSeedOfRange == FIRST_LENDING_SEED
+        || firstSeedOfRange == FIRST_UNEVEN_SEED
+        || firstSeedOfRange == FIRST_PRIORITY_SEED) {
       // The other kinds take a slow kernel for a healthy machine that is wrongly blamed.
       kind = PAUSES_KIND + 1;
     }
@@ -264,7 +271,8 @@ public final class Simulation {
       world.keepKernelsSteady();
       world.addObserver(new NobodyIsEvicted(cluster));
     }
-    for (int jobs = random.oneIn(3) ? random.between(2, 3) : 1; jobs > 0; jobs--) {
+    boolean hasPriorities = firstSeedOfRange == FIRST_PRIORITY_SEED;
+    for (int jobs = hasPriorities || random.oneIn(3) ? random.between(2, 3) : 1; jobs > 0; jobs--) {
       workloads.add(anyWorkload("job" + jobs));
     }
     int faults = random.oneIn(5) ? random.between(9, 30) : random.between(1, 8);
@@ -302,7 +310,12 @@ public final class Simulation {
             .onEvent(new OnlySlowMachinesAreBlamed(cluster, nemesis.damage())::check);
       }
       world.log(workload.getClass().getSimpleName() + " " + workload.submission().spec());
-      eventQueue.after(random.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
+      if (!hasPriorities) {
+        eventQueue.after(random.span(SECOND / 10, 2 * SECOND), workload.submission()::submit);
+      }
+    }
+    if (hasPriorities) {
+      submitWithPriorities();
     }
 
     // Most jobs would otherwise end before a slow machine could be noticed.
@@ -324,6 +337,21 @@ public final class Simulation {
     failureChecker.awaitCleanDisks();
     checkResults();
     world.reach("simulated seconds", eventQueue.now() / SECOND);
+  }
+
+  private void submitWithPriorities() {
+    List<String> serving =
+        workloads.stream()
+            .filter(Workload::serves)
+            .map(each -> each.submission().spec().name())
+            .toList();
+    var giveWay = new LowerJobsGiveWay(cluster, serving::contains);
+    world.addObserver(giveWay);
+    for (Workload workload : workloads) {
+      String name = workload.submission().spec().name();
+      workload.submission().onEvent(event -> giveWay.checkEvent(name, event));
+      Priorities.submitSoon(cluster, workload);
+    }
   }
 
   /** Nothing checks the answers: a leader must merely be able to give one in any state. */
@@ -362,6 +390,9 @@ public final class Simulation {
   }
 
   private Workload anyWorkload(String name) {
+    if (firstSeedOfRange == FIRST_PRIORITY_SEED) {
+      return Priorities.anyWorkload(cluster, name);
+    }
     if (firstSeedOfRange == FIRST_FRONTIER_SEED) {
       return new FrontierWorkload(cluster, name);
     }

@@ -108,6 +108,17 @@ public class SimulationTest {
   }
 
   @Test
+  void jobsThatGiveWayGiveTheSameOutputWhateverFails() {
+    long first = Simulation.FIRST_PRIORITY_SEED;
+    Seeds seeds = Seeds.run(first, first + 79, 5);
+
+    assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
+    assertThat(seeds.reached())
+        .containsKeys(
+            "a job gave way from a checkpoint", "a job gave way before any round", "event: recovery");
+  }
+
+  @Test
   void workFollowsChangingSpeedsAndGivesTheSameOutputWhateverFails() {
     long first = Simulation.FIRST_UNEVEN_SEED;
     Seeds seeds = Seeds.run(first, first + 99, 5);

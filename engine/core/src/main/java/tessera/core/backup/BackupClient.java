@@ -233,6 +233,7 @@ public record BackupClient(
                 old.partitions(),
                 settings.memoryBytes.orElse(old.memoryBytes()))
             .plusInferred(settings.arguments.isPresent() ? List.of() : old.inferred())
+            .withPriority(old.priority())
             .withStore(store);
     boolean mustCompare =
         !Arrays.equals(old.jar(), spec.jar())

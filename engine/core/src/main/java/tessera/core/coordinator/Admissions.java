@@ -287,6 +287,7 @@ final class Admissions {
           spec.name(),
           0,
           spec.code(),
+          spec.priority(),
           state,
           0,
           0,

@@ -34,7 +34,6 @@ import tessera.core.task.Ticks;
 import tessera.core.upgrade.StoreUpgrade;
 import tessera.core.upgrade.WitnessJars;
 import tessera.protocol.JobSpec;
-import tessera.protocol.JobState;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Processes;
@@ -325,7 +324,7 @@ final class Leader {
     List<Long> finished =
         heartbeat.processes().executors().stream()
             .map(Processes.Report::job)
-            .filter(id -> jobs.withId(id).filter(job -> job.state() == JobState.DONE).isPresent())
+            .filter(id -> jobs.withId(id).filter(JobRun::leavesExecutorsReusable).isPresent())
             .toList();
     return new Message.Directive(
         node.environment.network().address(),

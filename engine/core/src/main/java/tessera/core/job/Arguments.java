@@ -49,6 +49,7 @@ public final class Arguments implements Options, AddedOptions {
           "--min-workers",
           "--name",
           "--partitions",
+          "--priority",
           "--rerun",
           "--store",
           "--threads",
@@ -116,6 +117,12 @@ public final class Arguments implements Options, AddedOptions {
         words.contains(name + "=" + value)
             || Collections.indexOfSubList(words, List.of(name, value)) >= 0;
     return given && optionalTexts(name).contains(value);
+  }
+
+  /** Whether the job has asked for an option that it was not given. */
+  boolean lacks(String name) {
+    return known.contains(name)
+        && words.stream().noneMatch(word -> word.equals(name) || word.startsWith(name + "="));
   }
 
   /** The further arguments that the job wanted to have found in its files. May block. */

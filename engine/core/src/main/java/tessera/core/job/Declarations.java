@@ -3,6 +3,7 @@ package tessera.core.job;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import tessera.api.BadInputException;
 import tessera.api.Aggregate;
 import tessera.api.Broadcast;
 import tessera.api.DoubleAggregate;
@@ -91,7 +92,12 @@ public record Declarations(
   private static Declarations of(
       JobSpec spec, JobLoader loader, Arguments arguments, Schemas saved) {
     try {
-      return of(loader.load(spec.code(), spec.jar()), arguments, saved);
+      Declarations declared = of(loader.load(spec.code(), spec.jar()), arguments, saved);
+      if (spec.priority() != 0 && arguments.lacks("--priority")) {
+        throw new BadInputException(
+            "--priority is an option of \"run\", and this job has one of that name too; give the job's own after \"--\", or rename it");
+      }
+      return declared;
     } catch (IncompatibleClassChangeError e) {
       throw new Failure.Expected(
           "the job's jar was built for another release of Tessera or of a library (%s); build it again. To keep a serving job's updates, back it up, and restore it with --jar"

@@ -56,20 +56,24 @@ public final class ComparedWorkload extends Batch {
 
   /** With several partitions for each worker, so that shares can differ. */
   public static ComparedWorkload uneven(Cluster cluster, String name) {
+    ComparedWorkload workload = lasting(cluster, name);
+    workload.submission().onEvent(event -> UnevenJobs.changeSpeeds(cluster, event));
+    return workload;
+  }
+
+  /** The same jobs, on workers whose speeds stay as they are. */
+  static ComparedWorkload lasting(Cluster cluster, String name) {
     World world = cluster.world();
     int index = world.random().below(UnevenJobs.ALL.size());
     SingleJobRun job = UnevenJobs.ALL.get(index);
     long nanos = UnevenJobs.anyKernelNanos(world.random());
-    var workload =
-        new ComparedWorkload(
+    return new ComparedWorkload(
             cluster,
             name,
             Integer.MAX_VALUE / 2 + index,
             job,
             () -> UnevenJobs.slowed(job.job().get(), world, nanos),
             world.random().between(3, 8) * cluster.shape().workers());
-    workload.submission().onEvent(event -> UnevenJobs.changeSpeeds(cluster, event));
-    return workload;
   }
 
   private ComparedWorkload(Cluster cluster, String name, int number, SingleJobRun job) {

@@ -139,6 +139,14 @@ final class Attempts {
     }
   }
 
+  /** The job is preempted. The wait is no part of an outage, and what it does again is progress. */
+  void startAfresh() {
+    forget();
+    furthestLoad = 0;
+    regainedLoad = 0;
+    regainedRound = Math.min(regainedRound, checkpointRound());
+  }
+
   /** Adds the epoch to the attempts. If the job is to go on, the blame has been laid on return. */
   Decision decide(Epoch epoch, Setback setback) {
     noteProgress(epoch, isOfADisk(setback.end()));

@@ -43,7 +43,9 @@ final class Downtime {
   /** Whether the job has yet to be ready for its first round. */
   private boolean inFirstLoad;
 
-  final RepeatedLoad load = new RepeatedLoad();
+  private boolean preempted;
+
+  RepeatedLoad load = new RepeatedLoad();
 
   /** The cause says what interrupted the job, if it has run before. */
   Downtime(
@@ -100,6 +102,30 @@ final class Downtime {
     }
     if (interruption == null || (fault && isRebalancing())) {
       interruption = new Interruption(cause, fault, scheduler.nowNanos());
+    }
+  }
+
+  /** The job gives way. That takes the place of whatever else had interrupted it. */
+  void preempted(String cause) {
+    if (!preempted && metadata.owners.get().isPresent()) {
+      preempted = true;
+      interruption = new Interruption(cause, false, scheduler.nowNanos());
+    }
+  }
+
+  boolean isPreempted() {
+    return preempted;
+  }
+
+  /** What is left is a move. The event keeps a later fault's cost from including the wait. */
+  void endPreemption() {
+    if (preempted) {
+      preempted = false;
+      interruption = new Interruption("it had given way", false, scheduler.nowNanos());
+      leaderlessNanos = _ -> 0;
+      load = new RepeatedLoad();
+      long round = metadata.checkpoint.get().map(Manifest::round).orElse(0L);
+      metadata.events.add("continued", Field.of("round", round));
     }
   }
 
@@ -218,7 +244,10 @@ final class Downtime {
   /** The round that the job was at when it had an event, or -1 if the event does not say. */
   private static long roundOf(Event event) {
     Optional<String> round =
-        event.kind().equals("round") ? event.get("round") : event.get("from_round");
+        switch (event.kind()) {
+          case "round", "continued" -> event.get("round");
+          default -> event.get("from_round");
+        };
     return round.map(Long::parseLong).orElse(-1L);
   }
 }

@@ -61,11 +61,12 @@ final class ExecutorAllocation {
   private double leastShare;
 
   /**
-   * Whether it has reserved more since its last epoch began, and so waits for room as a new job
+   * Whether it has reserved more or given way since its last epoch began, and so waits for room as a new job
    * does.
    */
   private boolean needsAllWorkers;
 
+  private boolean lacksMemory;
   private long shortOfRoomSinceTick = NOT_WAITING;
   private long halfReadySinceTick = NOT_WAITING;
 
@@ -136,17 +137,14 @@ final class ExecutorAllocation {
   /** What the job is waiting for, if too few of these workers have memory for it. */
   Optional<String> lackOfMemory(List<Member> eligible) {
     settleForAttainable();
-    List<Processes> largeEnough =
-        eligible.stream()
-            .map(failureDetector::processes)
-            .filter(worker -> request.reservation(worker.memoryBytes()) <= worker.memoryBytes())
-            .toList();
+    List<Processes> largeEnough = largeEnough(eligible);
     long withRoom = largeEnough.stream().filter(this::hasRoom).count();
     int least = Readiness.neededWorkers(metadata);
     boolean impatient =
         shortOfRoomSinceTick != NOT_WAITING && clock.now() - shortOfRoomSinceTick > ROOM_TICKS;
     int wanted = impatient ? Judge.fewestKept(largeEnough.size()) : largeEnough.size();
-    if (withRoom >= (hasRun() && !needsAllWorkers ? least : Math.max(least, wanted))) {
+    lacksMemory = withRoom < neededWithRoom(wanted);
+    if (!lacksMemory) {
       return Optional.empty();
     }
     if (shortOfRoomSinceTick == NOT_WAITING || withRoom < Judge.fewestKept(largeEnough.size())) {
@@ -165,6 +163,28 @@ final class ExecutorAllocation {
         largeEnough.size() < least
             ? needs + "and too few have so much; the largest has " + (most >> 20) + " MiB"
             : needs + "and other jobs have taken it");
+  }
+
+  /** Whether it last lacked memory, and would not if the other batch jobs had none. */
+  boolean awaitsBatchJobs(List<Member> eligible) {
+    List<Processes> largeEnough = largeEnough(eligible);
+    long attainable =
+        largeEnough.stream()
+            .filter(each -> request.reservation(each.memoryBytes()) <= each.attainableBy(metadata.id))
+            .count();
+    return lacksMemory && attainable >= neededWithRoom(Judge.fewestKept(largeEnough.size()));
+  }
+
+  private List<Processes> largeEnough(List<Member> eligible) {
+    return eligible.stream()
+        .map(failureDetector::processes)
+        .filter(worker -> request.reservation(worker.memoryBytes()) <= worker.memoryBytes())
+        .toList();
+  }
+
+  private int neededWithRoom(int wanted) {
+    int least = Readiness.neededWorkers(metadata);
+    return hasRun() && !needsAllWorkers ? least : Math.max(least, wanted);
   }
 
   /**
@@ -188,6 +208,13 @@ final class ExecutorAllocation {
         .mapToDouble(worker -> (double) worker.attainableBy(metadata.id) / worker.memoryBytes())
         .min()
         .orElse(1);
+  }
+
+  /** Gives up its executors and its memory. It then waits for room as a new job does. */
+  void release() {
+    needsAllWorkers = true;
+    shortOfRoomSinceTick = NOT_WAITING;
+    suspend();
   }
 
   /** The job is waiting for something else. */

@@ -45,6 +45,8 @@ import tessera.protocol.spi.Network.Connection;
  * metadata, and needs nothing else from the last epoch, so a fault in the middle of a recovery is
  * just another fault, and a new leader simply starts between epochs.
  *
+ * <p>A job that gives way to one of a higher priority stays between epochs: see {@link Preemption}.
+ *
  * <p>A fault goes through {@link #recoverOrFail}, {@link #tryStartEpoch}, {@link #begin} and {@link
  * #restored}, which appear below in that order, before what clients and workers see of the job.
  * Each epoch has a higher stamp than the last, and workers drop all messages of lower ones, so a
@@ -75,6 +77,7 @@ public final class JobRun implements Launcher.Listener {
   private final EpochFactory epochs;
   private final EpochMembers members;
   private final Attempts attempts;
+  private final Preemption preemption;
 
   private @Nullable Epoch epoch;
   private JobState state = JobState.WAITING;
@@ -83,6 +86,10 @@ public final class JobRun implements Launcher.Listener {
   private String waitingFor = "";
 
   private boolean blocked;
+
+  /** Whether it waits for something that no lower job could give it. */
+  private boolean stalled;
+
   private boolean hadEpoch;
   private boolean over;
 
@@ -102,6 +109,7 @@ public final class JobRun implements Launcher.Listener {
       JobHealth health,
       Downtime downtime,
       Readiness readiness,
+      Preemption preemption,
       EpochFactory epochs) {
     this.clock = clock;
     this.metadata = metadata;
@@ -111,6 +119,7 @@ public final class JobRun implements Launcher.Listener {
     this.health = health;
     this.downtime = downtime;
     this.readiness = readiness;
+    this.preemption = preemption;
     this.epochs = epochs;
     this.members = members;
     callers = new Callers(metadata, checkpoints.calls, checkpoints.replies);
@@ -138,6 +147,7 @@ public final class JobRun implements Launcher.Listener {
       completion.watchSave(epoch::saveProblem);
       epoch.tick().ifPresent(this::handle);
       epoch().flatMap(attempts::gatheredFailures).ifPresent(this::recoverOrFail);
+      epoch().flatMap(preemption::tick).map(Epoch.Move::new).ifPresent(this::handle);
     } else {
       tryStartEpoch();
     }
@@ -240,7 +250,7 @@ public final class JobRun implements Launcher.Listener {
   /** Between epochs: begins the next one, or says what it is waiting for. */
   private void tryStartEpoch() {
     // A write cannot be taken back, so a checkpoint that is being recorded is the one to restore.
-    if (over || dataset().isRecording()) {
+    if (givesWay() || over || dataset().isRecording()) {
       return;
     }
     if (metadata.publication.get().isPresent()) {
@@ -249,18 +259,15 @@ public final class JobRun implements Launcher.Listener {
       return;
     }
     List<Member> candidates = members.candidates();
-    Optional<String> waitReason =
-        readiness
-            .waitReason(candidates.size(), !hadEpoch)
-            .or(() -> members.lackOfMemory(candidates));
+    Optional<String> unready = readiness.waitReason(candidates.size(), !hadEpoch);
+    Optional<String> waitReason = unready.or(() -> members.lackOfMemory(candidates));
     blocked = waitReason.isPresent();
+    stalled = blocked && (unready.isPresent() || !executors.awaitsBatchJobs(candidates));
     if (blocked) {
       executors.suspend();
-      state = JobState.WAITING;
-      if (!waitReason.get().equals(waitingFor)) {
-        metadata.events.add("waiting", Field.of("message", waitReason.get()));
-      }
-      waitingFor = waitReason.get();
+      await(waitReason.get());
+    } else if (executors.request().isEmpty() && claimsCluster() && preemption.awaitsLowerJobs()) {
+      waitingFor = "waiting for jobs of a lower priority to give way";
     } else if (clock.now() >= notBeforeTick
         && !readiness.yieldsToServingJob()
         && !dataset().isRecording()) {
@@ -270,6 +277,45 @@ public final class JobRun implements Launcher.Listener {
         waitingFor = executors.describeWait(candidates);
       }
     }
+  }
+
+  private void await(String reason) {
+    state = JobState.WAITING;
+    if (!reason.equals(waitingFor)) {
+      metadata.events.add("waiting", Field.of("message", reason));
+    }
+    waitingFor = reason;
+  }
+
+  /** Between epochs: whether the job is preempted. It then has no executors. */
+  boolean givesWay() {
+    Optional<String> cause = hasStopped() ? Optional.empty() : preemption.cause();
+    cause.ifPresent(_ -> executors.release());
+    // A job whose program has returned goes on with its commit, which needs no executors.
+    if (over || metadata.publication.get().isPresent()) {
+      return false;
+    }
+    if (cause.isPresent()) {
+      downtime.preempted(cause.get());
+      attempts.startAfresh();
+      readiness.resetTimeout();
+      blocked = true;
+      stalled = false;
+      await(cause.get());
+    } else {
+      downtime.endPreemption();
+    }
+    return cause.isPresent();
+  }
+
+  /** Whether lower jobs give way to it. A serving job never ends, so they only let it start. */
+  boolean claimsCluster() {
+    return !over && !stalled && !(metadata.job().serves() && metadata.owners.get().isPresent());
+  }
+
+  /** Whether its executors were let go in good order, so that other jobs may use the processes. */
+  public boolean leavesExecutorsReusable() {
+    return state() == JobState.DONE || (!over && downtime.isPreempted());
   }
 
   /** Whether it serves, has been interrupted, and is not waiting for workers or for memory. */
@@ -283,6 +329,7 @@ public final class JobRun implements Launcher.Listener {
     hadEpoch = true;
     attempts.epochBegan();
     downtime.epochBegan();
+    preemption.epochBegan();
     epoch = epochs.create(this, this::failed);
     endedBefore = epoch.barrier.epoch;
     epoch.start();

@@ -66,6 +66,7 @@ record JobView(
         job.name(),
         metadata.id,
         metadata.spec().code(),
+        metadata.spec().priority(),
         job.state(),
         round,
         job.dataset().recorded().map(Manifest::round).orElse(0L),

@@ -87,6 +87,8 @@ public final class Jobs {
                     metadata,
                     "a new controller took over",
                     since -> leaderlessNanos(metadata, since, unledNanos)));
+    // Before any worker is asked for their executors.
+    all().forEach(JobRun::givesWay);
     storageCleanup.inherit();
   }
 
@@ -162,6 +164,7 @@ public final class Jobs {
             health,
             downtime,
             readiness,
+            new Preemption(clock, metadata, all()),
             epochs);
     byName.put(job.name(), job);
     return job;

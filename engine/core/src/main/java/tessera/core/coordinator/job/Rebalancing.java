@@ -271,6 +271,14 @@ final class Rebalancing {
         .map(Downtime::describeMove);
   }
 
+  /** Has the epoch end at the next saved barrier, or at once if it is still setting up. */
+  void endAtCheckpoint(String cause) {
+    if (move == null) {
+      move = atOnce(cause, List.of()).orElseThrow();
+      checkpoints.requestCheckpoint();
+    }
+  }
+
   /** Whether a move is waiting for the present barrier to be saved. */
   boolean holdsRounds() {
     return move != null && !checkpoints.isSuspended();
