@@ -33,6 +33,14 @@ public final class Numbers {
     }
   }
 
+  /** A whole number of either sign. */
+  public static final class Signed implements ITypeConverter<Integer> {
+    @Override
+    public Integer convert(String text) {
+      return (int) parse(text, Integer.MIN_VALUE, Integer.MAX_VALUE, "a whole number");
+    }
+  }
+
   /** 64 bits, written signed or unsigned. */
   public static final class Key implements ITypeConverter<Long> {
     @Override

@@ -69,6 +69,7 @@ final class JobOptions {
   @Option(
       names = "--priority",
       paramLabel = "N",
+      converter = Numbers.Signed.class,
       description =
           "Batch jobs of a lower priority save a checkpoint, free their processors and memory, and go on after this one. By default 0; it may be negative.")
   int priority;
