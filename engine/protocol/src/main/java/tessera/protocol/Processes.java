@@ -26,9 +26,10 @@ public record Processes(
    * @param stamp rises at least whenever {@code wanted} changes, so that a late directive kills
    *     nothing
    * @param wanted oldest job first
-   * @param finished jobs that ran to their end or gave way, so that their executors may be used again
+   * @param finished jobs that ran to their end, so that their executors may be used again
+   * @param preempted jobs that gave way, so that the higher job may have a warm executor of theirs
    */
-  public record Requests(long stamp, List<Request> wanted, List<Long> finished) {}
+  public record Requests(long stamp, List<Request> wanted, List<Long> finished, List<Long> preempted) {}
 
   /**
    * The leader wants an executor for a job on every worker.

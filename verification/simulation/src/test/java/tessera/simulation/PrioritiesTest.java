@@ -36,7 +36,7 @@ class PrioritiesTest extends CountingCluster {
 
     assertThat(status("count").state()).isEqualTo(JobState.WAITING);
     assertThat(status("count").detail()).isEqualTo("giving way to night, of priority 1");
-    assertThat(executorsOf("count")).isZero();
+    assertThat(executorsOf("count")).isEmpty();
     night.cancel();
     requireExact(lower);
     assertThat(numbers(lower, "round", "round")).hasSize(ROUNDS);
@@ -56,12 +56,14 @@ class PrioritiesTest extends CountingCluster {
   }
 
   @Test
-  void theHigherJobHasTheHeapThatItWouldHaveAlone() {
+  void theHigherJobHasTheWholeHeapInAProcessThatIsWarm() {
     awaitRound(submit(counting(1)), 1);
     start(endless("analyst", 1, WORKERS, 0));
+    List<Long> warm = executorsOf("count");
 
     startNight();
 
+    assertThat(executorsOf("night")).isEqualTo(warm);
     for (Status.Worker worker : status().workers()) {
       var executor = worker.processes().of(status("night").id()).orElseThrow().ready();
       assertThat(executor.orElseThrow().heapBytes()).isEqualTo(worker.member().heapBytes());
@@ -138,7 +140,7 @@ class PrioritiesTest extends CountingCluster {
     await(() -> kinds(night).contains("recovery"));
     world.eventQueue().runFor(100 * SECOND);
 
-    assertThat(executorsOf("count")).isZero();
+    assertThat(executorsOf("count")).isEmpty();
     assertThat(numbers(lower, "round", "round")).isEqualTo(rounds);
     night.cancel();
     await(() -> kinds(lower).contains("moved"));
@@ -202,12 +204,13 @@ class PrioritiesTest extends CountingCluster {
     return new JobSpec(name, 2, name, new byte[0], List.of(), "/", workers, 1, "", 3, memoryBytes);
   }
 
-  private long executorsOf(String job) {
+  private List<Long> executorsOf(String job) {
     return cluster.workers().stream()
         .flatMap(worker -> worker.process().stream())
         .flatMap(process -> process.children().stream())
         .filter(child -> child.job().equals(job))
-        .count();
+        .map(child -> child.pid())
+        .toList();
   }
 
   private Status.Job status(String job) {

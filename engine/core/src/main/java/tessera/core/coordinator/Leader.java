@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,6 +35,7 @@ import tessera.core.task.Ticks;
 import tessera.core.upgrade.StoreUpgrade;
 import tessera.core.upgrade.WitnessJars;
 import tessera.protocol.JobSpec;
+import tessera.protocol.JobState;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.Processes;
@@ -197,7 +199,7 @@ final class Leader {
             List.of(),
             store.retentionOn(disk),
             store.tasksFor(disk),
-            new Processes.Requests(0, List.of(), List.of()),
+            new Processes.Requests(0, List.of(), List.of(), List.of()),
             Message.HandOver.PENDING));
   }
 
@@ -321,11 +323,7 @@ final class Leader {
   }
 
   private Message.Directive directiveFor(Message.Heartbeat heartbeat) {
-    List<Long> finished =
-        heartbeat.processes().executors().stream()
-            .map(Processes.Report::job)
-            .filter(id -> jobs.withId(id).filter(JobRun::leavesExecutorsReusable).isPresent())
-            .toList();
+    List<Long> finished = jobsIn(heartbeat, job -> job.state() == JobState.DONE);
     return new Message.Directive(
         node.environment.network().address(),
         term.version(),
@@ -335,8 +333,15 @@ final class Leader {
         jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
         store.retentionOn(heartbeat.worker()),
         store.tasksFor(heartbeat.worker()),
-        new Processes.Requests(requestedStamp, requested, finished),
+        new Processes.Requests(requestedStamp, requested, finished, jobsIn(heartbeat, JobRun::isPreempted)),
         drains.handOverOf(heartbeat.worker()));
+  }
+
+  private List<Long> jobsIn(Message.Heartbeat heartbeat, Predicate<JobRun> which) {
+    return heartbeat.processes().executors().stream()
+        .map(Processes.Report::job)
+        .filter(id -> jobs.withId(id).filter(which).isPresent())
+        .toList();
   }
 
   /** A new request for executors is sent at once, without waiting for the next heartbeats. */

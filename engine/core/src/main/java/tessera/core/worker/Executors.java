@@ -92,7 +92,10 @@ final class Executors {
     for (ExecutorSlot slot : List.copyOf(byJob.values())) {
       long job = slot.request.job();
       if (requests.wanted().stream().noneMatch(each -> each.job() == job)) {
-        slot.release(requests.finished().contains(job));
+        // The pool keeps one process, and the job that comes next takes a whole heap.
+        boolean isWhole = slot.heapBytes() == worker.heapBytes();
+        slot.release(
+            requests.finished().contains(job) || (isWhole && requests.preempted().contains(job)));
         if (directive.about(job).isEmpty()) {
           byJob.remove(job);
         }

@@ -310,12 +310,12 @@ public final class JobRun implements Launcher.Listener {
 
   /** Whether lower jobs give way to it. A serving job never ends, so they only let it start. */
   boolean claimsCluster() {
-    return !over && !stalled && !(metadata.job().serves() && metadata.owners.get().isPresent());
+    boolean isServing = metadata.job().serves() && metadata.owners.get().isPresent();
+    return completion.ended().isEmpty() && !stalled && !isServing;
   }
 
-  /** Whether its executors were let go in good order, so that other jobs may use the processes. */
-  public boolean leavesExecutorsReusable() {
-    return state() == JobState.DONE || (!over && downtime.isPreempted());
+  public boolean isPreempted() {
+    return !over && downtime.isPreempted();
   }
 
   /** Whether it serves, has been interrupted, and is not waiting for workers or for memory. */
