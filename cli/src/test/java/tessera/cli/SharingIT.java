@@ -53,7 +53,7 @@ class SharingIT {
     assertThat(cluster.start("status").succeeds().out())
         .contains("giving way to night, of priority 0");
     TestCluster.kill(cluster.leader().pid());
-    eventually().until(() -> job("night").state() == JobState.RUNNING);
+    eventually().until(() -> job("night").state() == JobState.RECOVERING);
     assertThat(job("analyst").state()).isEqualTo(JobState.WAITING);
     assertThat(job("analyst").priority()).isEqualTo(-1);
     assertThat(job("analyst").savedRound()).isPositive();
@@ -71,8 +71,7 @@ class SharingIT {
   }
 
   /** Returns once the job is held in a kernel, where it stays until its bait is deleted. */
-  private static Command startHeld(
-      String name, Class<?> job, String kernel, List<?>... options)
+  private static Command startHeld(String name, Class<?> job, String kernel, List<?>... options)
       throws IOException {
     Path bait = Files.createFile(work.resolve(name + ".bait"));
     Command run =

@@ -29,7 +29,8 @@ public record Processes(
    * @param finished jobs that ran to their end, so that their executors may be used again
    * @param preempted jobs that gave way, so that the higher job may have a warm executor of theirs
    */
-  public record Requests(long stamp, List<Request> wanted, List<Long> finished, List<Long> preempted) {}
+  public record Requests(
+      long stamp, List<Request> wanted, List<Long> finished, List<Long> preempted) {}
 
   /**
    * The leader wants an executor for a job on every worker.

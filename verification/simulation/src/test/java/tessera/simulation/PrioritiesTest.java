@@ -118,7 +118,8 @@ class PrioritiesTest extends CountingCluster {
   @Test
   void norToOneThatWaitsForAServingJobsMemory() {
     cluster.offer("job", () -> SERVICE);
-    submit(new JobSpec("job", 1, "job", new byte[0], List.of(), "/", 3, 1, "", 3, MOST_OF_THE_MEMORY));
+    submit(
+        new JobSpec("job", 1, "job", new byte[0], List.of(), "/", 3, 1, "", 3, MOST_OF_THE_MEMORY));
     Submission lower = submit(counting(1));
     awaitRound(lower, 3);
 

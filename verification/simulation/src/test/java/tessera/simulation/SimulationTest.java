@@ -115,7 +115,9 @@ public class SimulationTest {
     assertThat(seeds.failures().stream().map(Simulation.Result::describe)).isEmpty();
     assertThat(seeds.reached())
         .containsKeys(
-            "a job gave way from a checkpoint", "a job gave way before any round", "event: recovery");
+            "a job gave way from a checkpoint",
+            "a job gave way before any round",
+            "event: recovery");
   }
 
   @Test

@@ -333,7 +333,8 @@ final class Leader {
         jobs.all().stream().flatMap(job -> job.directiveFor(heartbeat.worker()).stream()).toList(),
         store.retentionOn(heartbeat.worker()),
         store.tasksFor(heartbeat.worker()),
-        new Processes.Requests(requestedStamp, requested, finished, jobsIn(heartbeat, JobRun::isPreempted)),
+        new Processes.Requests(
+            requestedStamp, requested, finished, jobsIn(heartbeat, JobRun::isPreempted)),
         drains.handOverOf(heartbeat.worker()));
   }
 

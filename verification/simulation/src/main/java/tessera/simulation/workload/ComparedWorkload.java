@@ -68,12 +68,12 @@ public final class ComparedWorkload extends Batch {
     SingleJobRun job = UnevenJobs.ALL.get(index);
     long nanos = UnevenJobs.anyKernelNanos(world.random());
     return new ComparedWorkload(
-            cluster,
-            name,
-            Integer.MAX_VALUE / 2 + index,
-            job,
-            () -> UnevenJobs.slowed(job.job().get(), world, nanos),
-            world.random().between(3, 8) * cluster.shape().workers());
+        cluster,
+        name,
+        Integer.MAX_VALUE / 2 + index,
+        job,
+        () -> UnevenJobs.slowed(job.job().get(), world, nanos),
+        world.random().between(3, 8) * cluster.shape().workers());
   }
 
   private ComparedWorkload(Cluster cluster, String name, int number, SingleJobRun job) {

@@ -61,8 +61,8 @@ final class ExecutorAllocation {
   private double leastShare;
 
   /**
-   * Whether it has reserved more or given way since its last epoch began, and so waits for room as a new job
-   * does.
+   * Whether it has reserved more or given way since its last epoch began, and so waits for room as
+   * a new job does.
    */
   private boolean needsAllWorkers;
 
@@ -170,7 +170,8 @@ final class ExecutorAllocation {
     List<Processes> largeEnough = largeEnough(eligible);
     long attainable =
         largeEnough.stream()
-            .filter(each -> request.reservation(each.memoryBytes()) <= each.attainableBy(metadata.id))
+            .filter(
+                each -> request.reservation(each.memoryBytes()) <= each.attainableBy(metadata.id))
             .count();
     return lacksMemory && attainable >= neededWithRoom(Judge.fewestKept(largeEnough.size()));
   }
