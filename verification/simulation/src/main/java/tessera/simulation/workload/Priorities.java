@@ -43,7 +43,7 @@ public final class Priorities {
                 large ? Cluster.MEMORY_BYTES / 5 * 3 : usual.memoryBytes())
             .withStore(usual.store())
             .withPriority(priority);
-    long delay = random.span(SECOND / 10, (priority + 2) * 4 * SECOND);
+    long delay = random.span(SECOND / 10, 4 * SECOND * (priority + 2));
     cluster.world().log(spec.name() + " has the priority " + priority);
     cluster.world().eventQueue().after(delay, () -> job.replace(spec));
   }
