@@ -85,6 +85,7 @@ class JobPageTest {
           name,
           number,
           "pagerank",
+          0,
           its,
           round,
           0,
