@@ -86,6 +86,11 @@ final class BuiltInputs {
       }
 
       @Override
+      public boolean hasRelays() {
+        return epoch.plan.columns() > 1;
+      }
+
+      @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
         return BuiltInputs.this.run(StepKind.LOAD, input, common, own);
       }

@@ -548,6 +548,11 @@ public final class DriverEpoch {
       }
 
       @Override
+      public boolean hasRelays() {
+        return plan.columns() > 1;
+      }
+
+      @Override
       public byte[] run(byte[] common, Map<Integer, byte[]> own) {
         nextStep.complete(true);
         nextStep = new CompletableFuture<>();

@@ -25,6 +25,14 @@ sealed interface Command {
    */
   record Run(List<Part> parts, int summaryBytes) implements Command {}
 
+  /**
+   * Send the small pieces of your results that a part reads to where it is about to run: see {@link
+   * Pushed}.
+   *
+   * @param workers for each of its tasks, the only one that may run it, or {@link Stages#NOBODY}
+   */
+  record Push(Part part, int[] workers) implements Command {}
+
   /** Report the summaries of the tasks that you alone are told. */
   record Summarise(long stage) implements Command {}
 

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tessera.protocol.Placement;
 
@@ -30,13 +31,15 @@ final class Lineage {
    *
    * @param ends the stages that no other part reads
    * @param results those that the step is to make
+   * @param push the step that may go first, if every worker would fetch from every other
    */
   record Plan(
       List<Command.Part> parts,
       Map<Integer, byte[]> shares,
       String activity,
       List<Long> ends,
-      Set<Key> results) {}
+      Set<Key> results,
+      Optional<Command.Push> push) {}
 
   record Key(long stage, int task) {}
 
@@ -189,7 +192,26 @@ final class Lineage {
             Backlog.shares(entries, offers, placement),
             activityOf(parts, entries),
             ends(parts),
-            offered.keySet()));
+            offered.keySet(),
+            pushFor(parts, entries)));
+  }
+
+  private Optional<Command.Push> pushFor(List<Command.Part> parts, List<Backlog.Entry> entries) {
+    Predicate<Backlog.Entry> gathers =
+        each ->
+            each.pinned()
+                && each.argument().length == 0
+                && each.inputs().size() == 1
+                && each.inputs().getFirst().isEmpty();
+    if (parts.size() > 1
+        || entries.size() < placement.workers()
+        || !entries.stream().allMatch(gathers)) {
+      return Optional.empty();
+    }
+    Command.Part part = parts.getFirst();
+    int[] workers = new int[entries.getLast().task() + 1];
+    Arrays.setAll(workers, task -> offered.getOrDefault(new Key(part.stage(), task), Stages.NOBODY));
+    return Optional.of(new Command.Push(part, workers));
   }
 
   private Command.Part part(Stage stage, List<Command.Source> inputs, List<Inbox.Cells> cells) {

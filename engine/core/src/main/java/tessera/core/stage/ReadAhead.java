@@ -49,9 +49,7 @@ final class ReadAhead {
   record Span(int part, Work.Keys keys, BitSet sources, List<Integer> tasks) {
     private boolean covers(int input, Request.Keys wanted, BitSet wantedSources) {
       return keys.input() == input
-          && keys.section() == wanted.section()
-          && Long.compareUnsigned(keys.first(), wanted.first()) <= 0
-          && Long.compareUnsigned(wanted.last(), keys.last()) <= 0
+          && keys.cover(wanted.section(), wanted.first(), wanted.last())
           && wantedSources.stream().allMatch(sources::get);
     }
   }
@@ -124,14 +122,11 @@ final class ReadAhead {
       Work.Keys keys = next.keys;
       if (!spans.isEmpty()
           && spans.getLast().tasks.size() < mostTasks
-          && spans.getLast().keys.position() + 1 == keys.position()) {
+          && spans.getLast().keys.precede(keys)) {
         Span last = spans.removeLast();
         last.sources.or(next.sources);
-        var both =
-            new Work.Keys(
-                keys.input(), keys.section(), last.keys.first(), keys.last(), keys.position());
         List<Integer> tasks = Stream.concat(last.tasks.stream(), next.tasks.stream()).toList();
-        spans.add(new Span(next.part, both, last.sources, tasks));
+        spans.add(new Span(next.part, last.keys.through(keys), last.sources, tasks));
       } else {
         spans.add(next);
       }

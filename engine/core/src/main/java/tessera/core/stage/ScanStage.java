@@ -39,6 +39,10 @@ public final class ScanStage {
   private static final long LARGE_TASK_BYTES = 256 << 20;
   private static final int MIN_TASKS_PER_THREAD = 10;
 
+  // Unless they would be tiny. Each costs a sample, and every consumer a piece, however small.
+  private static final long SMALL_TASK_BYTES = 8 << 20;
+  private static final int MIN_SMALL_TASKS_PER_THREAD = 2;
+
   /** Makes one task's result. */
   @FunctionalInterface
   public interface Reader {
@@ -357,9 +361,9 @@ public final class ScanStage {
     long bytes = scan.splits().stream().mapToLong(Split::bytes).sum();
     long wanted = Math.min(TASK_BYTES_PER_THREAD * (threads - FEW_THREADS), LARGE_TASK_BYTES);
     long share = bytes / threads;
-    return new Sizes(
-        scan.splitBytes(),
-        Math.clamp(wanted, share / TASKS_PER_THREAD, share / MIN_TASKS_PER_THREAD));
+    long most =
+        Math.clamp(SMALL_TASK_BYTES, share / MIN_TASKS_PER_THREAD, share / MIN_SMALL_TASKS_PER_THREAD);
+    return new Sizes(scan.splitBytes(), Math.clamp(wanted, share / TASKS_PER_THREAD, most));
   }
 
   private static int[] group(List<Split> splits, long taskBytes) {

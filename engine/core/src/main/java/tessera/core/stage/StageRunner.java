@@ -49,6 +49,9 @@ public final class StageRunner {
   private final Map<Long, byte[]> decisions = new TreeMap<>();
   Optional<Sequel> sequel = Optional.empty();
 
+  /** What the last step has pushed for this one. */
+  Optional<Pushed> pushed = Optional.empty();
+
   public StageRunner(LocalFiles files) {
     this.files = files;
     results = new Results(files);
@@ -70,7 +73,12 @@ public final class StageRunner {
 
   /** The arguments are those of {@link tessera.core.step.InputTable#step}. */
   public Step step(Placement placement, int worker, byte[] common, byte[] own) {
-    return switch (Wire.decode(Command.class, common)) {
+    Command command = Wire.decode(Command.class, common);
+    if (!(command instanceof Command.Run next
+        && pushed.filter(each -> each.isFor(next.parts())).isPresent())) {
+      discardPushed();
+    }
+    return switch (command) {
       case Command.Survey _ -> {
         sequel = Optional.empty();
         List<Command.Begun> begun = live.survey(worker);
@@ -105,6 +113,13 @@ public final class StageRunner {
                 .toList();
         Backlog backlog = new Backlog(worker, placement.workers(), known, own);
         yield new RunStep(run, works, backlog, this, placement, worker);
+      }
+      case Command.Push push -> {
+        Placement.Machine machine = placement.machines().get(worker);
+        Work work = definitionOf(push.part().kind()).apply(push.part().command(), machine);
+        LocalFile file = StepReads.createTemporary(files, machine);
+        pushed = Optional.of(new Pushed(push, work, results, file, worker));
+        yield pushed.get();
       }
       case Command.Summarise(long stage) -> {
         int[] tasks = own.length == 0 ? new int[0] : Wire.decode(int[].class, own);
@@ -163,7 +178,13 @@ public final class StageRunner {
    */
   public void makeWay(long heapBytes) {
     live.stopAll();
+    discardPushed();
     results.makeWay(heapBytes);
+  }
+
+  private void discardPushed() {
+    pushed.ifPresent(Pushed::discard);
+    pushed = Optional.empty();
   }
 
   /** Drops all other results. The driver's {@link Stages} does not learn of it. */

@@ -303,6 +303,7 @@ public final class Stages {
     Lineage.Plan plan = planned.get();
     steps.doing(plan.activity());
     steps.beginning(new Steps.Section(plan.ends(), holdings.nanosOf(plan.ends()), 1));
+    plan.push().filter(_ -> steps.hasRelays()).ifPresent(push -> run(push, Map.of()));
     int summaryBytes =
         summarised
             .filter(stage -> stage.identity() == plan.parts().getLast().stage())

@@ -33,6 +33,7 @@ final class StepReads {
   private final Works works;
   private final Sources sources;
   private final Results results;
+  private final Optional<Pushed> pushed;
   private final LocalFiles files;
   private final Placement.Machine machine;
   private final int worker;
@@ -53,6 +54,7 @@ final class StepReads {
     this.worker = worker;
     this.costs = costs;
     results = runner.results;
+    pushed = runner.pushed;
     files = runner.files;
     machine = placement.machines().get(worker);
     ahead = new ReadAhead(this::createTemporary, this::fetch);
@@ -77,6 +79,10 @@ final class StepReads {
   }
 
   LocalFile createTemporary() {
+    return createTemporary(files, machine);
+  }
+
+  static LocalFile createTemporary(LocalFiles files, Placement.Machine machine) {
     return files.createTemporary(machine.heapBytes() / TEMPORARY_HEAP_FRACTION);
   }
 
@@ -104,9 +110,7 @@ final class StepReads {
       int local = blocks.size();
       Function<Runnable, List<Block>> alone =
           allAsked ->
-              transfer(thread)
-                  .onAllAsked(allAsked)
-                  .fetch(source.stage(), tasks, selection, into.get());
+              fetch(transfer(thread).onAllAsked(allAsked), source, tasks, selection, into.get());
       blocks.addAll(
           selection instanceof Request.Keys keys
               ? ahead.read(entry.task(), input, keys, wanted, thread, alone)
@@ -169,13 +173,27 @@ final class StepReads {
     Command.Source source = parts.get(span.part()).inputs().get(keys.input());
     NavigableMap<Integer, int[]> tasks = sources.byHolder(source, span.sources());
     tasks.remove(worker);
-    return Transfer.inBackground(thread, worker, machine)
-        .onAllAsked(allAsked)
-        .fetch(
-            source.stage(),
-            tasks,
-            new Request.Keys(span.part(), keys.section(), keys.first(), keys.last()),
-            into);
+    return fetch(
+        Transfer.inBackground(thread, worker, machine).onAllAsked(allAsked),
+        source,
+        tasks,
+        new Request.Keys(span.part(), keys.section(), keys.first(), keys.last()),
+        into);
+  }
+
+  /** It asks only the holders that have not pushed what is wanted. */
+  private List<Block> fetch(
+      Transfer transfer,
+      Command.Source source,
+      NavigableMap<Integer, int[]> tasksByHolder,
+      Request.Selection selection,
+      LocalFile into) {
+    List<Block> blocks = new ArrayList<>();
+    if (selection instanceof Request.Keys keys) {
+      pushed.ifPresent(each -> blocks.addAll(each.take(keys, tasksByHolder)));
+    }
+    blocks.addAll(transfer.fetch(source.stage(), tasksByHolder, selection, into));
+    return blocks;
   }
 
   private List<Block> select(long stage, int task, Request.Selection selection) {

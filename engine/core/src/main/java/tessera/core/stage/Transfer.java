@@ -229,6 +229,13 @@ final class Transfer {
     return out.hasRemaining() ? Arrays.copyOf(out.array(), out.position()) : out.array();
   }
 
+  /** Those in an {@link #answer} that has no later ones. */
+  static List<Block> blocksOf(byte[] answer, LocalFile into) {
+    List<Block> blocks = new ArrayList<>();
+    unpack(verified(answer).position(Integer.BYTES), _ -> into, blocks);
+    return blocks;
+  }
+
   private static void pack(Block block, ByteBuffer out) {
     int length = block.bytes().length();
     out.putInt(block.task()).putInt(block.section());

@@ -12,7 +12,23 @@ public interface Work {
    *
    * @param position no task's keys lie between those of two tasks whose positions are consecutive
    */
-  record Keys(int input, int section, long first, long last, int position) {}
+  record Keys(int input, int section, long first, long last, int position) {
+    /** Whether no task's keys lie between these and the others. */
+    boolean precede(Keys next) {
+      return position + 1 == next.position;
+    }
+
+    /** These, and the next that they {@link #precede}. */
+    Keys through(Keys next) {
+      return new Keys(input, section, first, next.last, next.position);
+    }
+
+    boolean cover(int wantedSection, long wantedFirst, long wantedLast) {
+      return section == wantedSection
+          && Long.compareUnsigned(first, wantedFirst) <= 0
+          && Long.compareUnsigned(wantedLast, last) <= 0;
+    }
+  }
 
   /**
    * Runs a task. Called on several threads at once.

@@ -44,6 +44,11 @@ public interface Steps {
 
   Placement placement();
 
+  /** Whether workers are too many to be connected each to every other. */
+  default boolean hasRelays() {
+    return false;
+  }
+
   default Optional<StorePlace> store() {
     return Optional.empty();
   }
@@ -121,6 +126,11 @@ public interface Steps {
       @Override
       public Placement placement() {
         return all.placement();
+      }
+
+      @Override
+      public boolean hasRelays() {
+        return all.hasRelays();
       }
 
       @Override

@@ -57,8 +57,20 @@ public record RowSummary(
     /** So many fit in a report, whatever their ids. */
     private static final int MAX_SAMPLED = 3 << 20;
 
+    private static final int FEW_WORKERS = 128;
+
     /** Enough to count them to within about 3%. */
     public static final Detail COUNT = new Detail(2048, 0, false);
+
+    /**
+     * The vertices of many workers are several times those of one, unless they are too few to
+     * matter. So a count needs few from each, and the driver is spared megabytes.
+     */
+    private Detail ofOneAmong(int workers) {
+      return equals(COUNT) && workers > FEW_WORKERS
+          ? new Detail(maxVertices / 8, minShift, rereads)
+          : this;
+    }
 
     /** Enough to see that a worker has far more than its share of so many. */
     public static Detail toFindSkew(long vertices) {
@@ -120,7 +132,7 @@ public record RowSummary(
     long[] ids = vertices.keySet().stream().mapToLong(Long::longValue).toArray();
     long edges = samples.stream().mapToLong(RowSample::edges).sum();
     return new RowSummary(List.of(held), all.first(), all.last(), edges, hasWeights, shift, ids)
-        .thinned(Math.max(shift, detail.minShift), detail);
+        .thinned(Math.max(shift, detail.minShift), detail.ofOneAmong(workers));
   }
 
   /** Whether {@link #resampled} is needed for this detail. */
