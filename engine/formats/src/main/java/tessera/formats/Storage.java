@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import tessera.api.Output;
 import tessera.api.Row;
@@ -30,6 +32,12 @@ public final class Storage {
   /** Files at plain paths, {@code hdfs://} and {@code s3://}. Connects on first use. */
   public static FileStore files() {
     return FILES;
+  }
+
+  /** Begins to load the client of HDFS, so that its first use is quicker. It sends nothing. */
+  public static Future<?> warmUpHdfs() {
+    return InterruptibleCall.start(
+        () -> OptionalLibraries.instance(Callable.class, "tessera.formats.hdfs.HdfsWarmup").call());
   }
 
   /** Temporary files in a directory of this machine. */

@@ -9,11 +9,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.spi.Environment;
+import tessera.formats.Storage;
 import tessera.protocol.spi.Scheduler;
 
 /**
  * Runs a {@link SampleJob} in an executor that has yet to take part in an epoch, on processors that
- * nobody else wants. Runs on the executor's event loop.
+ * nobody else wants. As soon as there are any, it loads the client of HDFS, which is a quarter of
+ * what a small job would spend on cold code. Runs on the executor's event loop.
  *
  * <pre>
  * waiting --the machine has been quiet for a while--> running --the job has ended--> over
@@ -66,6 +68,7 @@ public final class IdleWarmup {
   private final int cores;
   private final LongSupplier ownNanos;
   private final Supplier<Work> work;
+  private @Nullable Runnable loadLibraries;
   private @Nullable Work running;
   private boolean over;
   private boolean hasRealWork;
@@ -88,6 +91,7 @@ public final class IdleWarmup {
             runtime.availableProcessors(),
             () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
             () -> new SampleJob(environment.disk(), environment.jobs(), LINKS, RUNS));
+    warmup.loadLibraries = Storage::warmUpHdfs;
     warmup.over = runtime.maxMemory() <= SMALL_HEAP_BYTES;
     return warmup;
   }
@@ -123,6 +127,9 @@ public final class IdleWarmup {
     double spareCores = (double) (now.spareNanos - before.spareNanos) / (now.nanos - before.nanos);
     if (spareCores < cores / 2.0) {
       giveWay();
+    } else if (loadLibraries != null && samplesToWait < QUIET_SAMPLES) {
+      loadLibraries.run();
+      loadLibraries = null;
     } else if (running == null && --samplesToWait <= 0) {
       begin();
     }
