@@ -86,8 +86,8 @@ final class BuiltInputs {
       }
 
       @Override
-      public boolean hasRelays() {
-        return epoch.plan.columns() > 1;
+      public int relayWindowBytes() {
+        return epoch.relayWindowBytes();
       }
 
       @Override

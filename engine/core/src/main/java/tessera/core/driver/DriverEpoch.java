@@ -452,6 +452,11 @@ public final class DriverEpoch {
     return place.startsWith(LOADING) ? place.substring(LOADING.length()) : "";
   }
 
+  /** See {@link Steps#relayWindowBytes}. */
+  int relayWindowBytes() {
+    return plan.columns() > 1 ? plan.windowBytes() : 0;
+  }
+
   private Steps stepsOf(int input) {
     return stepsOf(StepKind.LOAD, input);
   }
@@ -548,8 +553,8 @@ public final class DriverEpoch {
       }
 
       @Override
-      public boolean hasRelays() {
-        return plan.columns() > 1;
+      public int relayWindowBytes() {
+        return DriverEpoch.this.relayWindowBytes();
       }
 
       @Override

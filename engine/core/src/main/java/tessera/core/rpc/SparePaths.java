@@ -1,11 +1,12 @@
 package tessera.core.rpc;
 
-import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeSet;
 import tessera.core.task.Ticks;
@@ -26,7 +27,7 @@ public final class SparePaths {
   private static final int PATIENCE_TICKS = 10 * Ticks.PER_SECOND;
 
   private final Peers peers;
-  private final Queue<String> wanted = new ArrayDeque<>();
+  private final SequencedSet<String> wanted = new LinkedHashSet<>();
   private final Set<String> dialled = new TreeSet<>();
 
   /** Those that did not answer, or whose path has ever gone silent. */
@@ -38,7 +39,7 @@ public final class SparePaths {
   /** Those that an epoch has relied on. A later grid may make them spare, but no less sound. */
   private final Set<String> essential = new HashSet<>();
 
-  private Map<String, String> relays = Map.of();
+  private final Map<String, String> relays = new HashMap<>();
   private int window = FIRST_WINDOW;
 
   SparePaths(Peers peers) {
@@ -46,15 +47,26 @@ public final class SparePaths {
   }
 
   /**
-   * Replaces the addresses that are yet to be dialled.
+   * Names a spare path, whoever dials it.
    *
-   * @param relaysByAddress for each spare path, whoever dials it: a node that talks to both ends
+   * @param relay a node that talks to both ends
    */
-  public void want(List<String> addresses, Map<String, String> relaysByAddress) {
-    relays = relaysByAddress;
-    all.addAll(relays.keySet());
+  public void expect(String address, String relay) {
+    relays.put(address, relay);
+    all.add(address);
+  }
+
+  /** Has a path that is {@linkplain #expect expected} dialled in its turn, unless it has been. */
+  public void want(String address) {
+    if (!peers.has(address)) {
+      wanted.add(address);
+    }
+  }
+
+  /** For a new epoch, which may need these paths, and may lack their relays. */
+  public void reset() {
+    relays.clear();
     wanted.clear();
-    wanted.addAll(addresses);
     window = Math.max(window, 1);
   }
 
@@ -109,7 +121,7 @@ public final class SparePaths {
       }
     }
     while (dialled.size() < window && !wanted.isEmpty()) {
-      String address = wanted.remove();
+      String address = wanted.removeFirst();
       if (!peers.has(address) && !unreliable.contains(address)) {
         peers.to(address);
         dialled.add(address);

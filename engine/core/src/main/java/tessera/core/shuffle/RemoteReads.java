@@ -14,21 +14,20 @@ import tessera.protocol.Frames;
 
 /**
  * Reads of other workers' partitions. They follow the grid, so a hot key adds no connections. Only
- * a load that moves much takes {@link Shortcuts}.
+ * a load that moves much between two workers takes {@link Shortcuts}.
  */
 public final class RemoteReads {
+  private record Asked(int worker, CompletableFuture<byte[]> answer) {}
+
   private final Shortcuts shortcuts;
   private final EpochContext context;
   private final Grid grid;
 
   private final TaskQueue tasks;
   private final Function<RemoteRead, byte[]> answerer;
-  private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
+  private final Map<Long, Asked> open = new HashMap<>();
   private final AtomicLong bytesReceived = new AtomicLong();
   private long nextId;
-
-  /** What this worker has answered, and been answered, in steps of loading. */
-  private long loadedBytes;
 
   /** For the step's task. */
   private boolean wasLoading;
@@ -94,7 +93,7 @@ public final class RemoteReads {
 
   private void send(
       int worker, boolean ofSavedInput, byte[] request, CompletableFuture<byte[]> answer) {
-    open.put(++nextId, answer);
+    open.put(++nextId, new Asked(worker, answer));
     received(
         new RemoteRead(
             context.self(), worker, loadingStep, uncommanded, nextId, ofSavedInput, request));
@@ -128,27 +127,21 @@ public final class RemoteReads {
       context.streams().send(nextHopTo(response.to()), response);
       return;
     }
-    count(response);
     bytesReceived.addAndGet(response.reply().length);
-    CompletableFuture<byte[]> answer = open.remove(response.id());
-    if (answer != null) {
-      answer.complete(response.reply());
+    Asked asked = open.remove(response.id());
+    if (asked != null) {
+      if (loadingStep > 0) {
+        shortcuts.wasAnswered(asked.worker, response.reply().length);
+      }
+      asked.answer.complete(response.reply());
     }
   }
 
   private void answer(RemoteReadReply reply) {
-    count(reply);
-    received(reply);
-  }
-
-  private void count(RemoteReadReply reply) {
-    if (loadingStep > 0 && !grid.isDirect()) {
-      loadedBytes += reply.reply().length;
-      // Less than fills the windows of both hops would not repay the handshakes.
-      if (loadedBytes > 2L * context.plan().windowBytes() * grid.columns()) {
-        shortcuts.dial();
-      }
+    if (loadingStep > 0) {
+      shortcuts.answered(reply.to(), reply.reply().length);
     }
+    received(reply);
   }
 
   private int nextHopTo(int worker) {

@@ -1,52 +1,54 @@
 package tessera.core.shuffle;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.IntStream;
 import tessera.core.rpc.SparePaths;
 import tessera.protocol.EpochPlan;
 
 /**
  * The workers that a load may fetch from directly, although the grid would relay its reads. Each
- * pair decides for itself, by whether its connection has opened, so no job depends on any. Runs on
- * the event loop. See journal/decisions/shortcuts.md.
+ * pair decides for itself, by how much it has moved and by whether its connection has opened, so no
+ * job depends on any. Runs on the event loop. See journal/decisions/shortcuts.md.
  */
 final class Shortcuts {
+  /** On 500 workers that is about 140 KB, which cost as much to relay as a connection does to use. */
+  private static final int WINDOW_FRACTION = 8;
+
   private final EpochContext context;
   private final Grid grid;
-  private boolean dialling;
+  private final SparePaths paths;
+
+  /** By worker, the bytes of the answers to it and from it. */
+  private final long[] answeredBytes;
 
   Shortcuts(EpochContext context, Grid grid) {
     this.context = context;
     this.grid = grid;
+    paths = context.streams().sparePaths();
+    answeredBytes = new long[grid.workers()];
   }
 
-  /** The first call begins to open them. */
-  void dial() {
-    SparePaths paths = context.streams().sparePaths();
-    if (!dialling) {
-      dialling = true;
+  /** This worker has answered another's read. */
+  void answered(int other, int bytes) {
+    answeredBytes[other] += bytes;
+    if (isWanted(other)) {
       EpochPlan plan = context.plan();
-      Map<String, String> relays = new HashMap<>();
-      following(grid.workers() - 1)
-          .forEach(
-              other ->
-                  relays.put(
-                      plan.addressOf(other), plan.addressOf(grid.next(context.self(), other))));
-      // Each dials the half of the ring that follows it.
-      paths.want(following(grid.workers() / 2).mapToObj(plan::addressOf).toList(), relays);
+      paths.expect(plan.addressOf(other), plan.addressOf(grid.next(context.self(), other)));
     }
   }
 
-  /** Whether one is open, once this worker has begun to open them. */
-  boolean isOpenTo(int other) {
-    return dialling && context.streams().sparePaths().isUsable(context.plan().addressOf(other));
+  /** Another has answered this one, which is the end that dials. */
+  void wasAnswered(int other, int bytes) {
+    answered(other, bytes);
+    if (isWanted(other)) {
+      paths.want(context.plan().addressOf(other));
+    }
   }
 
-  private IntStream following(int count) {
-    int self = context.self();
-    return IntStream.rangeClosed(1, count)
-        .map(distance -> (self + distance) % grid.workers())
-        .filter(other -> grid.next(self, other) != other);
+  boolean isOpenTo(int other) {
+    return isWanted(other) && paths.isUsable(context.plan().addressOf(other));
+  }
+
+  private boolean isWanted(int other) {
+    return answeredBytes[other] > context.plan().windowBytes() / WINDOW_FRACTION
+        && grid.next(context.self(), other) != other;
   }
 }

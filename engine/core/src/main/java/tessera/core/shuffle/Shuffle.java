@@ -1,7 +1,5 @@
 package tessera.core.shuffle;
 
-import java.util.List;
-import java.util.Map;
 import tessera.core.step.Step;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Payload;
@@ -27,8 +25,7 @@ public final class Shuffle {
 
   /** On the event loop: connects to the neighbours. Of each pair, only the lower dials. */
   public void warm() {
-    // An earlier epoch's spare paths may now be needed, and their relays gone.
-    context.streams().sparePaths().want(List.of(), Map.of());
+    context.streams().sparePaths().reset();
     planned.neighbours().filter(other -> other > context.self()).forEach(context.streams()::warm);
   }
 

@@ -31,7 +31,7 @@ sealed interface Command {
    *
    * @param workers for each of its tasks, the only one that may run it, or {@link Stages#NOBODY}
    */
-  record Push(Part part, int[] workers) implements Command {}
+  record Push(Part part, int[] workers, int maxPieceBytes) implements Command {}
 
   /** Report the summaries of the tasks that you alone are told. */
   record Summarise(long stage) implements Command {}

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tessera.protocol.Placement;
 
@@ -31,7 +30,7 @@ final class Lineage {
    *
    * @param ends the stages that no other part reads
    * @param results those that the step is to make
-   * @param push the step that may go first, if every worker would fetch from every other
+   * @param gatherers by task, its worker, if every worker is to fetch from every other
    */
   record Plan(
       List<Command.Part> parts,
@@ -39,7 +38,7 @@ final class Lineage {
       String activity,
       List<Long> ends,
       Set<Key> results,
-      Optional<Command.Push> push) {}
+      Optional<int[]> gatherers) {}
 
   record Key(long stage, int task) {}
 
@@ -193,25 +192,30 @@ final class Lineage {
             activityOf(parts, entries),
             ends(parts),
             offered.keySet(),
-            pushFor(parts, entries)));
+            gatherersOf(parts, entries)));
   }
 
-  private Optional<Command.Push> pushFor(List<Command.Part> parts, List<Backlog.Entry> entries) {
-    Predicate<Backlog.Entry> gathers =
-        each ->
-            each.pinned()
-                && each.argument().length == 0
-                && each.inputs().size() == 1
-                && each.inputs().getFirst().isEmpty();
+  private Optional<int[]> gatherersOf(List<Command.Part> parts, List<Backlog.Entry> entries) {
+    Command.Part part = parts.getFirst();
     if (parts.size() > 1
+        || part.inputs().size() != 1
         || entries.size() < placement.workers()
-        || !entries.stream().allMatch(gathers)) {
+        || !entries.stream().allMatch(each -> each.pinned() && each.argument().length == 0)) {
       return Optional.empty();
     }
-    Command.Part part = parts.getFirst();
+    int results = part.inputs().getFirst().holders().length;
+    long reads =
+        entries.stream()
+            .flatMap(each -> each.inputs().stream())
+            .mapToLong(listed -> listed.map(tasks -> tasks.length).orElse(results))
+            .sum();
+    if (2 * reads < (long) results * entries.size()) {
+      return Optional.empty();
+    }
     int[] workers = new int[entries.getLast().task() + 1];
-    Arrays.setAll(workers, task -> offered.getOrDefault(new Key(part.stage(), task), Stages.NOBODY));
-    return Optional.of(new Command.Push(part, workers));
+    Arrays.setAll(
+        workers, task -> offered.getOrDefault(new Key(part.stage(), task), Stages.NOBODY));
+    return Optional.of(workers);
   }
 
   private Command.Part part(Stage stage, List<Command.Source> inputs, List<Inbox.Cells> cells) {

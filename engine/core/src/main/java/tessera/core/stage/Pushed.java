@@ -29,7 +29,7 @@ import tessera.protocol.Wire;
  */
 final class Pushed implements Step {
   /** A fetch of more is worth its messages. */
-  private static final int MAX_PIECE_BYTES = 48 << 10;
+  static final int MAX_PIECE_BYTES = 48 << 10;
 
   /** A piece may be cut from a block or two of each result, which hold far more than it does. */
   private static final int MAX_UNTRIMMED_BYTES = 8 * MAX_PIECE_BYTES;
@@ -43,6 +43,7 @@ final class Pushed implements Step {
   private final Results results;
   private final LocalFile file;
   private final int worker;
+  private final int maxPieceBytes;
   private final List<Target> targets = new ArrayList<>();
 
   /** By target, and then by the holder that has sent them. */
@@ -53,6 +54,7 @@ final class Pushed implements Step {
     this.results = results;
     this.file = file;
     this.worker = worker;
+    maxPieceBytes = command.maxPieceBytes();
     reader = command.part().stage();
     source = command.part().inputs().getFirst();
     Map<Integer, Target> byPosition = new TreeMap<>();
@@ -79,7 +81,7 @@ final class Pushed implements Step {
     if (held.length == 0
         || targets.isEmpty()
         || results.bytesOf(source.stage(), targets.getFirst().keys.section()) / targets.size()
-            > MAX_PIECE_BYTES) {
+            > maxPieceBytes) {
       return;
     }
     threads.forEach(targets.size(), (thread, target) -> send(target, held, thread));
@@ -104,7 +106,7 @@ final class Pushed implements Step {
             new Request.Fetch(source.stage(), held, selectionOf(keys), 0, Integer.MAX_VALUE, false),
             selected,
             block -> work.trim(block, keys.first(), keys.last()));
-    if (piece.length <= MAX_PIECE_BYTES) {
+    if (piece.length <= maxPieceBytes) {
       thread
           .message(to.worker, 2 * Integer.BYTES + piece.length)
           .putInt(target)

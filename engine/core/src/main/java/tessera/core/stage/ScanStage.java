@@ -362,7 +362,8 @@ public final class ScanStage {
     long wanted = Math.min(TASK_BYTES_PER_THREAD * (threads - FEW_THREADS), LARGE_TASK_BYTES);
     long share = bytes / threads;
     long most =
-        Math.clamp(SMALL_TASK_BYTES, share / MIN_TASKS_PER_THREAD, share / MIN_SMALL_TASKS_PER_THREAD);
+        Math.clamp(
+            SMALL_TASK_BYTES, share / MIN_TASKS_PER_THREAD, share / MIN_SMALL_TASKS_PER_THREAD);
     return new Sizes(scan.splitBytes(), Math.clamp(wanted, share / TASKS_PER_THREAD, most));
   }
 

@@ -303,7 +303,10 @@ public final class Stages {
     Lineage.Plan plan = planned.get();
     steps.doing(plan.activity());
     steps.beginning(new Steps.Section(plan.ends(), holdings.nanosOf(plan.ends()), 1));
-    plan.push().filter(_ -> steps.hasRelays()).ifPresent(push -> run(push, Map.of()));
+    if (plan.gatherers().isPresent() && steps.relayWindowBytes() > 0) {
+      int pieceBytes = Math.min(Pushed.MAX_PIECE_BYTES, steps.relayWindowBytes());
+      run(new Command.Push(plan.parts().getFirst(), plan.gatherers().get(), pieceBytes), Map.of());
+    }
     int summaryBytes =
         summarised
             .filter(stage -> stage.identity() == plan.parts().getLast().stage())

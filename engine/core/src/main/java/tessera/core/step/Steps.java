@@ -44,9 +44,9 @@ public interface Steps {
 
   Placement placement();
 
-  /** Whether workers are too many to be connected each to every other. */
-  default boolean hasRelays() {
-    return false;
+  /** What a worker may have under way to one relay, or 0 if all workers exchange directly. */
+  default int relayWindowBytes() {
+    return 0;
   }
 
   default Optional<StorePlace> store() {
@@ -129,8 +129,8 @@ public interface Steps {
       }
 
       @Override
-      public boolean hasRelays() {
-        return all.hasRelays();
+      public int relayWindowBytes() {
+        return all.relayWindowBytes();
       }
 
       @Override
