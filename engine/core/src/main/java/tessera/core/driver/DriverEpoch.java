@@ -538,6 +538,13 @@ public final class DriverEpoch {
       }
 
       @Override
+      public void isLight(long bytes) {
+        if (job.hasOnlyNarrowTablesOnOneInput()) {
+          leader.tell(new DriverMessage.LightInput(bytes));
+        }
+      }
+
+      @Override
       public void note(String message) {
         leader.note(message);
       }

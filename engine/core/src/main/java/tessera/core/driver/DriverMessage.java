@@ -198,6 +198,9 @@ public final class DriverMessage {
   public record Listed(ListingSummary summary, List<byte[]> pages, long bytes)
       implements ToLeader {}
 
+  /** The job's work is little, and in proportion to so many bytes of text. */
+  public record LightInput(long bytes) implements ToLeader {}
+
   /** What is to be recorded. */
   public record Loaded(List<InputTable.Loaded> inputs, Origin origin, List<SavedInput> saved)
       implements ToLeader {}

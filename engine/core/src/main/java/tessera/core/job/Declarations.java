@@ -49,6 +49,9 @@ public record Declarations(
     Optional<Published> published,
     Optional<Keeping> keeping,
     boolean confirmsComments) {
+  /** What four tables of numbers take. */
+  private static final int MAX_NARROW_BYTES_PER_KEY = 128;
+
   /**
    * The input of which the job leaves something in the cluster, and an aggregate that counts the
    * lines that become columns, if any do.
@@ -139,6 +142,16 @@ public record Declarations(
                 .filter(each -> each.source().equals(input.kept().source()))
                 .mapToLong(each -> (long) each.columns().size() + each.into().size())
                 .sum();
+  }
+
+  /** Whether it is a batch job whose whole state is a few numbers for each key of its one input. */
+  public boolean hasOnlyNarrowTablesOnOneInput() {
+    if (allInputs.size() != 1 || !allServices.isEmpty()) {
+      return false;
+    }
+    Keys keys = new Keys.Dense(allInputs.getFirst());
+    return allTables.stream().allMatch(table -> table.keys().equals(keys))
+        && denseBytesPerKey(allInputs.getFirst()) <= MAX_NARROW_BYTES_PER_KEY;
   }
 
   /**

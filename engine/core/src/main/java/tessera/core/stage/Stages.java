@@ -87,6 +87,13 @@ public final class Stages {
     return resumed;
   }
 
+  /** See {@link Steps#isLight}. */
+  public void isLight(long bytes) {
+    if (!resumed) {
+      steps.isLight(bytes);
+    }
+  }
+
   /** See {@link Steps#note}. */
   public void note(String message) {
     steps.note(message);

@@ -69,6 +69,13 @@ public interface Steps {
     work.run();
   }
 
+  /**
+   * Says, before a first load has read any, that the input has about so many bytes of text, and
+   * that a round takes a few nanoseconds for each. The epoch may then end, and the next have fewer
+   * partitions.
+   */
+  default void isLight(long bytes) {}
+
   /** Tells the user something about the input, as a {@code note} event. */
   default void note(String message) {}
 
@@ -156,6 +163,11 @@ public interface Steps {
       @Override
       public void beside(Check work) throws IOException {
         all.beside(work);
+      }
+
+      @Override
+      public void isLight(long bytes) {
+        all.isLight(bytes);
       }
 
       @Override

@@ -8,6 +8,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import tessera.api.BadInputException;
+import tessera.api.Kept;
 import tessera.core.input.Scan;
 import tessera.core.input.SplitRead;
 import tessera.core.stage.ScanStage;
@@ -37,6 +38,8 @@ public final class FileRows implements RowSource {
   /** What the first read of all splits settles. */
   private record Settled(Recorded recorded, Map<String, Long> counts) {}
 
+  private static final String WHOLE_INPUT = "reading input";
+
   private final String kind;
   private final GraphInput input;
   private final GraphFiles files;
@@ -45,7 +48,7 @@ public final class FileRows implements RowSource {
   private final BiFunction<Task, Consumer<RowBatch>, RowSink> renumber;
 
   public FileRows(GraphInput input, GraphFiles files) {
-    this("reading input", input, files, 0, (_, output) -> output::accept);
+    this(WHOLE_INPUT, input, files, 0, (_, output) -> output::accept);
   }
 
   /**
@@ -69,8 +72,13 @@ public final class FileRows implements RowSource {
 
   @Override
   public Scanned scan(Stages stages) throws IOException {
-    ScanStage scan =
-        FirstPass.before(stages, ScanStage.first(stages, kind, command(), files), kind, rules);
+    ScanStage listed = ScanStage.first(stages, kind, command(), files);
+    if (kind.equals(WHOLE_INPUT)
+        && input.use() == GraphInput.Use.SEND_ALONG
+        && input.kept().equals(Kept.NONE)) {
+      stages.isLight(listed.bytes());
+    }
+    ScanStage scan = FirstPass.before(stages, listed, kind, rules);
     Settled settled =
         stages.decide("rows", scan.stage().identity(), Settled.class, () -> settle(scan, stages));
     Stage stage = scan.verifiedBy(settled.recorded.fingerprint).stage();

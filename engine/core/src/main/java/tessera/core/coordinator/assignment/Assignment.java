@@ -37,6 +37,9 @@ public final class Assignment {
   /** From here on, waiting for few workers to rebuild a lost one costs more than short messages. */
   private static final long LARGE_INPUT_BYTES_PER_WORKER = 128 << 20;
 
+  /** A round takes so little over this much that doubling it hardly shows on a wide cluster. */
+  private static final long LIGHT_BYTES_PER_PARTITION = 32 << 20;
+
   private static final int MAX_PARTITIONS = 1 << 16;
 
   /** In shares: for its memory's sake, a worker with so much is given no lost partition. */
@@ -98,12 +101,34 @@ public final class Assignment {
    * Other owners, if a job that has loaded nothing has too few partitions for so large an input.
    */
   public static Optional<Owners> forInputOf(long bytes, JobMetadata metadata) {
-    Owners present = metadata.owners.get().orElseThrow();
-    return metadata.inputs.get().isEmpty()
-            && metadata.checkpoint.get().isEmpty()
-            && requestedPartitions(metadata, present.members()) == 0
-        ? forInputOf(bytes, present)
+    return changeable(metadata).flatMap(present -> forInputOf(bytes, present));
+  }
+
+  /**
+   * The same, if it has too many for so little work. On a wide cluster each partition costs every
+   * worker a message in each round, and the output a file.
+   */
+  public static Optional<Owners> forLightInputOf(long bytes, JobMetadata metadata) {
+    return changeable(metadata).flatMap(present -> forLightInputOf(bytes, present));
+  }
+
+  static Optional<Owners> forLightInputOf(long bytes, Owners present) {
+    int workers = present.members().size();
+    int threads = present.members().stream().mapToInt(Member::threads).max().orElse(1);
+    long partitions =
+        workers * Math.max(threads, Math.ceilDiv(bytes / workers, LIGHT_BYTES_PER_PARTITION));
+    return workers > MAX_MEDIUM_CLUSTER && 2 * partitions <= present.owners().length
+        ? Optional.of(first(present.members(), (int) partitions))
         : Optional.empty();
+  }
+
+  /** The owners, if nothing has fixed the number of partitions yet. */
+  private static Optional<Owners> changeable(JobMetadata metadata) {
+    return metadata
+        .owners
+        .get()
+        .filter(_ -> metadata.inputs.get().isEmpty() && metadata.checkpoint.get().isEmpty())
+        .filter(present -> requestedPartitions(metadata, present.members()) == 0);
   }
 
   static Optional<Owners> forInputOf(long bytes, Owners present) {
@@ -141,7 +166,10 @@ public final class Assignment {
       Owners before, List<Member> members, boolean even, int requestedPartitions) {
     Owners fresh = first(members, requestedPartitions);
     int partitions = before.owners().length;
-    if (members.size() > before.mostWorkers() && 2 * fresh.owners().length > 3 * partitions) {
+    // A wide job may have been given few for its light input.
+    int most = before.mostWorkers();
+    boolean hasGrown = members.size() > (most > MAX_MEDIUM_CLUSTER ? most + most / 2 : most);
+    if (hasGrown && 2 * fresh.owners().length > 3 * partitions) {
       return fresh;
     }
     int[] owners = survivingOwners(before, members);

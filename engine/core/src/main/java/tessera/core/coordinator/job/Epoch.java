@@ -226,6 +226,9 @@ final class Epoch {
         metadata.listing.record(listed.summary(), listed.pages());
         return Assignment.forInputOf(listed.bytes(), metadata).map(Repartition::new);
       }
+      case DriverMessage.LightInput(long bytes) -> {
+        return Assignment.forLightInputOf(bytes, metadata).map(Repartition::new);
+      }
       case DriverMessage.Loaded loaded -> loaded(loaded);
       case DriverMessage.EarlierInputRevised(byte[] earlier) ->
           metadata.term.write(

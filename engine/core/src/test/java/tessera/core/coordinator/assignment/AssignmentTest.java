@@ -145,6 +145,20 @@ class AssignmentTest {
     assertThat(loads(Assignment.whileLoading(large, large.members(), true, 0))).containsOnly(16);
   }
 
+  @Test
+  void lightInputOnAWideClusterGetsFewPartitionsAndKeepsThemWhenSomeWorkersJoin() {
+    assertThat(Assignment.forLightInputOf(1 << 20, Assignment.first(workers(0, 128), 0))).isEmpty();
+    Owners usual = Assignment.first(workers(0, 500), 0);
+    assertThat(Assignment.forLightInputOf(40L << 30, usual)).isEmpty();
+    assertThat(loads(Assignment.forLightInputOf(20L << 30, usual).orElseThrow())).containsOnly(2);
+
+    Owners few = Assignment.forLightInputOf(9L << 30, usual).orElseThrow();
+    assertThat(loads(few)).containsOnly(1);
+    assertThat(Assignment.forLightInputOf(9L << 30, few)).isEmpty();
+    assertThat(Assignment.whileLoading(few, workers(0, 510), true, 0).owners()).hasSize(500);
+    assertThat(Assignment.whileLoading(few, workers(0, 800), true, 0).owners()).hasSize(3200);
+  }
+
   private static double[] alike(Owners owners) {
     return Arrays.stream(owners.owners()).mapToDouble(_ -> 1).toArray();
   }
