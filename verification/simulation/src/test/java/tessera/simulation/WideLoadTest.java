@@ -80,6 +80,15 @@ class WideLoadTest {
     assertThat(batches).isGreaterThan(batch);
   }
 
+  @Test
+  void lightJobOnOver128WorkersHasOnePartitionForEach() {
+    SingleJobRun.Ending ending = JOB.run(130, 0, 1, _ -> {}).requireDone();
+
+    assertThat(ending.files().keySet()).filteredOn(name -> name.contains("part-")).hasSize(130);
+    assertThat(ending.events()).noneMatch(event -> event.kind().equals("fault"));
+    assertThat(Lines.ofParts(ending.files())).isEqualTo(EXPECTED);
+  }
+
   private void run(int inFlightBytes, long seed, Consumer<SingleJobRun.Stage> faults) {
     var grid = new ShuffleSettings(12, 8, 64, inFlightBytes, ShuffleSettings.DEFAULT.costs());
     SingleJobRun.Ending ending =

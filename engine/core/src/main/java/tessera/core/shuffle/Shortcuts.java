@@ -9,7 +9,9 @@ import tessera.protocol.EpochPlan;
  * job depends on any. Runs on the event loop. See journal/decisions/shortcuts.md.
  */
 final class Shortcuts {
-  /** On 500 workers that is about 140 KB, which cost as much to relay as a connection does to use. */
+  /**
+   * On 500 workers that is about 140 KB, which cost as much to relay as a connection does to use.
+   */
   private static final int WINDOW_FRACTION = 8;
 
   private final EpochContext context;
