@@ -91,7 +91,11 @@ public final class IdleWarmup {
             runtime.availableProcessors(),
             () -> ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
             () -> new SampleJob(environment.disk(), environment.jobs(), LINKS, RUNS));
-    warmup.loadLibraries = Storage::warmUpHdfs;
+    warmup.loadLibraries =
+        () -> {
+          // A job that uses HDFS meets the same failure, and reports it.
+          var _ = Storage.warmUpHdfs();
+        };
     warmup.over = runtime.maxMemory() <= SMALL_HEAP_BYTES;
     return warmup;
   }
