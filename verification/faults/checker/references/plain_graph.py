@@ -7,6 +7,8 @@ import math
 from collections import Counter, defaultdict
 
 UNREACHED = 2**63 - 1
+# Three numbers could also be a key, a source and a target.
+EDGE_COLUMNS = ("--columns", "0,1,2")
 
 
 def order(name):

@@ -8,7 +8,7 @@ from ..ambush import Ambush
 from ..disks import damage_file
 from ..faults import Faults, hold
 from ..record import in_background, wait_until
-from ..references.plain_graph import PlainGraph, columns_are, rows_are, write_edges, write_rows
+from ..references.plain_graph import EDGE_COLUMNS, PlainGraph, columns_are, rows_are, write_edges, write_rows
 from ..traffic import Traffic
 from .odd_graphs import SPELLINGS
 from .stores import SECONDS_OF_TEMPTATION, away, with_failing_store
@@ -41,7 +41,7 @@ class Web:
         edges, location = self.new_edges(PAGES // 10)
         removed = set(self._draw.sample(self.graph.vertices, PAGES // 20))
         gone = write_rows(self._files, f"gone-{self._inputs}.tsv", [[each] for each in removed])
-        if self.run("import", *WEB, "--changes", location, "--removed", gone):
+        if self.run("import", *WEB, "--changes", location, *EDGE_COLUMNS, "--removed", gone):
             self.apply(edges, removed)
 
     def apply(self, edges, removed):

@@ -7,7 +7,7 @@ import re
 from functools import partial
 
 from ..http_jobs import HttpJobs
-from ..references.plain_graph import PlainGraph, columns_are, rows_are, write_edges, write_rows
+from ..references.plain_graph import EDGE_COLUMNS, PlainGraph, columns_are, rows_are, write_edges, write_rows
 
 SPELLINGS = {
     "dense": lambda n: n,
@@ -66,8 +66,9 @@ class Trial:
         self._jobs, self._draw, self._name, self._graph = jobs, draw, name, graph
         self._input = ("--input", write_edges(self._files, name, graph.edges or [(7, 7, 1)]))
         # An empty input is refused.
-        self._input += ("--where", '"2" < 0', "--columns", "0,1,2") * (not graph.edges)
-        self._input += ("--ids", "text", "--no-header") * isinstance(graph.vertices[0], str)
+        self._input += ("--where", '"2" < 0') * (not graph.edges)
+        text = isinstance(graph.vertices[0], str)
+        self._input += ("--ids", "text", "--no-header") * text + EDGE_COLUMNS * (not text or not graph.edges)
         if graph.pages:
             self._input += ("--vertices", self._write("pages", [[page] for page in graph.pages]))
 
@@ -177,6 +178,7 @@ class Trial:
         edges += [(new[2], new[1], 1.0)]
         removed = {first, *draw.sample(some, len(some) // 3)}
         words = ("--changes", self._write("changes", edges), "--no-header")
+        words += EDGE_COLUMNS * isinstance(first, int)
         words += ("--removed", self._write("removed", [[vertex] for vertex in removed]))
         run = self._jobs.run("import", *kept, *words)
         self._claim("tolerated", run.done, str(run))

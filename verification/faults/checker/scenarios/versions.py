@@ -5,7 +5,7 @@ import time
 
 from ..ambush import Ambush
 from ..record import in_background, now
-from ..references.plain_graph import write_edges
+from ..references.plain_graph import EDGE_COLUMNS, write_edges
 
 KEYS = list(range(0, 3000, 100))
 TABLE = "tables/marks"
@@ -38,7 +38,7 @@ def versions_under_fire(setting, ambush=Ambush):
         for edition, step in enumerate(STEPS):
             start = now()
             if step in ("publish", "backfill"):
-                words = ("iterate", "--input", links, "--state", f"e={edition}", "--publish", "marks")
+                words = ("iterate", "--input", links, *EDGE_COLUMNS, "--state", f"e={edition}", "--publish", "marks")
                 run = jobs.run(*words, *["--no-promote"] * (step == "backfill"))
                 recorder.claim("tolerated", run.done, str(run))
                 if step == "backfill":
