@@ -33,6 +33,8 @@ public final class Machine {
   /** Below this path, the machine finds its own disk in place of the shared store. */
   private Optional<String> unmounted = Optional.empty();
 
+  private boolean covered;
+
   /** Whether child processes that are launched here never get to run. */
   boolean childrenHang;
 
@@ -190,6 +192,7 @@ public final class Machine {
   /** While the shared store is not mounted, its path leads to the machine's own disk. */
   public void setMounted(boolean mounted) {
     unmounted = mounted ? Optional.empty() : Optional.of(World.SHARED);
+    covered = false;
   }
 
   /** Leaves only one directory of the shared store unmounted, until {@link #setMounted}. */
@@ -198,9 +201,16 @@ public final class Machine {
     unmounted = Optional.of(directory);
   }
 
+  /** The same, with an empty file system of its own mounted in that directory's place. */
+  public void cover(String directory) {
+    unmount(directory);
+    disk.makeDirectory(directory);
+    covered = true;
+  }
+
   /** What it has mounted now. */
   public Mounts mounts() {
-    return new SimulatedMounts(world, this, unmounted);
+    return new SimulatedMounts(world, this, unmounted, covered);
   }
 
   /** The disk that a path leads to here. */

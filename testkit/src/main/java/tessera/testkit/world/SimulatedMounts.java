@@ -12,8 +12,10 @@ import tessera.internal.volume.Volume;
  * that a machine has ever been without. Looking at them takes no time.
  *
  * @param unmounted what the machine lacked when this was taken
+ * @param covered whether another file system was mounted there
  */
-record SimulatedMounts(World world, Machine machine, Optional<String> unmounted) implements Mounts {
+record SimulatedMounts(World world, Machine machine, Optional<String> unmounted, boolean covered)
+    implements Mounts {
   @Override
   public String host() {
     return machine.name();
@@ -37,6 +39,7 @@ record SimulatedMounts(World world, Machine machine, Optional<String> unmounted)
             .filter(_ -> unmounted.filter(directory::startsWith).isEmpty())
             .orElse("");
     boolean shared = !point.isEmpty();
+    point = unmounted.filter(each -> covered && directory.startsWith(each)).orElse(point);
     int depth =
         (int) directory.substring(point.length()).chars().filter(each -> each == '/').count();
     return Optional.of(

@@ -399,6 +399,46 @@ class RecordsInStoreTest extends CountingCluster {
   }
 
   @ParameterizedTest
+  @CsvSource({"'', false", "'', true", "/store, false", "/store, true"})
+  void replacedClusterTakesNoOtherFileSystemForItsStore(String mountPoint, boolean restarts) {
+    // The records must have been placed while it was a mount point.
+    leader().unmount(World.SHARED + mountPoint);
+    leader().setMounted(true);
+    serve();
+    cluster.machines().forEach(machine -> machine.cover(World.SHARED + mountPoint));
+    Cluster heir = startHeir("heir");
+    new SimulatedClient(heir, "writer", SECOND).ask(adding(1), replies::add);
+    await(() -> !replies.isEmpty());
+    if (restarts) {
+      restart();
+    }
+
+    client.ask(callOf("job", new TableRequest.Get(1)), replies::add);
+    client.ask(new Request.ListTables(), replies::add);
+    client.ask(adding(2), replies::add);
+    world.eventQueue().runFor(120 * SECOND);
+
+    assertThat(replies).hasSize(1);
+    assertThat(client.lastProblem()).contains("another cluster may have been started");
+    assertThat(leader().disk().exists(RECORDS)).isFalse();
+  }
+
+  @Test
+  void recordsAreWrittenToAnotherFileSystemOnceAnOperatorHasMadeTheirDirectory() {
+    serve();
+    leader().cover(World.SHARED);
+    world.eventQueue().runFor(60 * SECOND);
+    client.ask(new Request.ListTables(), replies::add);
+    world.eventQueue().runFor(10 * SECOND);
+    assertThat(client.lastProblem()).contains("mkdir -p " + RECORDS + "/cluster");
+
+    leader().disk().makeDirectory(RECORDS + "/cluster");
+
+    await(() -> !replies.isEmpty());
+    await(() -> leader().disk().filesUnder(RECORDS).size() > 1);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsOutlastTheLeaseOnlyOnceTheStoreIsBackOrOnAnOperatorsWord(boolean operator) {
     serve();

@@ -50,7 +50,7 @@ final class LogWriter {
     }
     hasSnapshot = false;
     String location = RecordDirectory.logIn(directory, ++log);
-    records.files().makeDirectory(location);
+    makeDirectory(location);
     for (String digest : new TreeSet<>(storedJars)) {
       if (records.files().describe(RecordDirectory.jarIn(directory, digest)).isEmpty()) {
         storedJars.remove(digest);
@@ -74,12 +74,20 @@ final class LogWriter {
       if (!storedJars.contains(digest)) {
         for (byte[] jar : find(digest).stream().toList()) {
           String location = RecordDirectory.jarIn(directory, digest);
-          records.files().makeDirectory(StoreLayout.parentOf(location));
+          makeDirectory(StoreLayout.parentOf(location));
           records.writeFile(location, jar);
           storedJars.add(digest);
         }
       }
     }
+  }
+
+  /** On another file system at the store's path, it would make that pass for the store. */
+  private void makeDirectory(String location) throws IOException {
+    if (records.owner().isEmpty()) {
+      throw new IOException(records.location() + " has no owner");
+    }
+    records.files().makeDirectory(location);
   }
 
   /** This is also how controllers get back a jar that all of them have lost. */

@@ -113,6 +113,27 @@ public record RecordDirectory(FileStore files, String store, String name) {
     }
   }
 
+  /**
+   * For controllers whose records were here: throws unless they still are, or this is the very
+   * directory that had them. Another file system at the same path would hide a later owner.
+   *
+   * @param earlier what was on the way to the store while it had the records
+   */
+  void requireSameStore(Volumes earlier) throws IOException {
+    if (!store.startsWith("/") || files.describe(location()).isPresent()) {
+      return;
+    }
+    Volume found = Volumes.at(List.of(store), files.mounts()).byDirectory().get(store);
+    Volume before = earlier.byDirectory().get(store);
+    // Records that were written under a bare mount point move to the share once that is mounted.
+    boolean cameLate = found != null && found.shared() && before != null && !before.shared();
+    if (found == null || !(found.equals(before) || cameLate)) {
+      throw new IOException(
+          "it finds none of them in %s; mount it, or if the store is lost for good, run \"mkdir -p %s\""
+              .formatted(store, location()));
+    }
+  }
+
   public String location() {
     return store + ROOT + "/" + name;
   }

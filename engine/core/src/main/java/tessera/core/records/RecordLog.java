@@ -24,7 +24,6 @@ import tessera.core.records.RecordDirectory.Owner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.MetadataStore;
 import tessera.core.spi.RecordGate;
-import tessera.core.store.DatasetDirectory;
 import tessera.core.store.PathCheck;
 import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
@@ -408,7 +407,7 @@ final class RecordLog implements MetadataStore, RecordGate {
 
     private void look() {
       long nanos = environment.scheduler().nowNanos();
-      Volumes volumes = place().map(Place::volumes).orElse(Volumes.NONE);
+      Optional<Volumes> earlier = place().map(Place::volumes);
       Optional<Owner> expected = opened;
       boolean blank = Term.isBlank(entries);
       boolean mayBeErased = !entries.containsKey(Term.HEAD);
@@ -416,13 +415,16 @@ final class RecordLog implements MetadataStore, RecordGate {
           "look-at-records",
           () -> {
             // Without its mount, a store only seems to be empty.
-            if (PathCheck.lacksMount(environment.files(), volumes, store)) {
+            if (PathCheck.lacksMount(environment.files(), earlier.orElse(Volumes.NONE), store)) {
               throw new IOException("it lacks the file system of " + store + "; mount it there");
             }
             if (mayBeErased) {
               records.requireStore(store.equals(settings.markedStore()));
             }
             Optional<Owner> owner = records.owner();
+            if (owner.isEmpty() && earlier.isPresent()) {
+              records.requireSameStore(earlier.get());
+            }
             return expected.isPresent() && expected.equals(owner)
                 ? Optional.<Survey>empty()
                 : Optional.of(new Survey(records, owner, records.head(), blank && hasForks()));
@@ -472,12 +474,12 @@ final class RecordLog implements MetadataStore, RecordGate {
 
     /** The survey that follows finds whatever an earlier owner has confirmed meanwhile. */
     private void claim(Owner next) {
-      boolean hadPlace = place().isPresent();
+      Optional<Volumes> earlier = place().map(Place::volumes);
       writing.prepare(
           "claim-records",
           () -> {
-            if (hadPlace && new DatasetDirectory(environment.files(), store).mayLackItsMount()) {
-              throw new IOException("cannot see " + store + "; mount it, or make it again");
+            if (earlier.isPresent()) {
+              records.requireSameStore(earlier.get());
             }
             return records.setOwner(next);
           },
