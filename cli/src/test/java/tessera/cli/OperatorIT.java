@@ -153,8 +153,11 @@ class OperatorIT {
     long reader =
         input.pauseItsReader(
             cluster.client().status().workers().stream().map(Status.Worker::pid).toList());
-    TestCluster.kill(ProcessHandle.of(reader).flatMap(ProcessHandle::parent).orElseThrow().pid());
-    TestCluster.kill(reader);
+    ProcessHandle executor = ProcessHandle.of(reader).orElseThrow();
+    long worker = executor.parent().orElseThrow().pid();
+    awaitUsage("stages", ".*\"reading names\":\\{[^}]*\"idle\".*");
+    TestCluster.kill(worker);
+    executor.destroyForcibly();
 
     try (Browser browser = new Browser()) {
       browser.open(standbys().getFirst().dashboard() + "/#nightly");
@@ -163,6 +166,7 @@ class OperatorIT {
       browser.awaitText("whole", "left");
       List<String> planned = browser.each(".parts .track", "title");
       assertThat(planned).startsWith("reading names").endsWith("rounds", "output");
+      awaitUsage("peak_table_bytes", "[1-9].*");
       Command.pause(victim);
       Files.delete(bait);
       TestCluster.kill(victim);
@@ -225,6 +229,15 @@ class OperatorIT {
       assertThat(browser.evaluate("document.body.innerText").asText())
           .doesNotContain("Timeline", "Workers");
     }
+  }
+
+  /** The leader samples it, and a quick machine might finish between two samples. */
+  private static void awaitUsage(String name, String pattern) {
+    eventually()
+        .until(
+            () ->
+                cluster.job("nightly").orElseThrow().usage().stream()
+                    .anyMatch(field -> field.name().equals(name) && field.value().matches(pattern)));
   }
 
   private static void leaseFromAFrontierUntilTheLeasesRunOut() throws Exception {

@@ -150,7 +150,7 @@ class JobPageTest {
   void anEarlierRunGivesTheShares() {
     job.follows("last-night", stages("reading names", 10), phases(10, 25, 0));
     job.in("loading: reading names", 50, stages("reading names", 10));
-    browser.awaitText("step", "12%, about 70 s left", "judging by last-night");
+    browser.awaitText("step", "12%, about 70 s left", "judging by the job last-night");
   }
 
   @Test

@@ -125,6 +125,27 @@ class LoadFaultsTest {
   }
 
   @Test
+  void secondFaultOfALoadSaysHowMuchOfTheLostTimeIsTheFirstOnes() {
+    SingleJobRun.Ending ending =
+        run(
+            "",
+            WORKERS,
+            1,
+            cluster -> {
+              world.eventQueue().after(2 * SECOND, cluster.workers().get(2)::kill);
+              world.eventQueue().after(4 * SECOND, cluster.workers().get(3)::kill);
+            });
+
+    List<Double> lost =
+        ending.events().stream()
+            .flatMap(event -> event.get("earlier_lost_seconds").or(() -> event.get("lost_seconds")).stream())
+            .map(Double::valueOf)
+            .toList();
+    assertThat(lost).hasSize(2);
+    assertThat(lost.getFirst()).isStrictlyBetween(0.0, lost.getLast());
+  }
+
+  @Test
   void readingThatSurvivorsKeepIsNotLostTime() {
     SingleJobRun.Ending ending =
         run(

@@ -17,13 +17,13 @@ let furthest = { done: 0 };
 function planOf(earlier) {
   const { rounds, output, publish } = earlier.latest.done.phases;
   const shares = { ...Object.fromEntries(stagesOf(earlier).map(stage => [stage.name, stage.seconds])), rounds, output: output + publish };
-  return { shares, basis: `judging by ${earlier.name}`, whole: true, rounds: earlier.round };
+  return { shares, basis: `judging by the job ${earlier.name}`, whole: true, rounds: earlier.round };
 }
 
 /** The shares of the latest run of the same job that read the same kind of input, or else the usual ones. */
 function planFor(job, jobs) {
   const reading = each => stagesOf(each).find(stage => stage.name.startsWith('reading'))?.name;
-  const earlier = jobs.find(each => each.code === job.code && each.latest.done?.stages && reading(each) === reading(job));
+  const earlier = jobs.find(each => each.code === job.code && each.latest.done?.stages && each.round + stagesOf(each).length > 0 && reading(each) === reading(job));
   const usual = USUAL.find(shares => reading(job) in shares);
   if (earlier && (reading(job) || job.latest.loaded)) return planOf(earlier);
   if (usual) return { shares: usual, basis: 'judging by the usual shares of the stages', whole: job.code === 'pagerank' };

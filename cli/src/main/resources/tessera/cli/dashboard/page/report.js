@@ -38,8 +38,9 @@ function adviceOn(done, phases, parts, events) {
       'The load took most of the time. If you use this graph again, keep it with "run import --keep NAME".',
     ...idle.map(part => `Workers were idle for ${percent(part.idle)} of "${part.name}". Unless a fault or stall below explains that, fewer would do.`),
     done.peak_heap_share > 0.7 && `Tables took ${percent(done.peak_heap_share)} of a heap. Add memory or workers before the input grows.`,
-    temporaryBytes(done) > Math.max(LARGE_BYTES, done.peak_table_bytes) &&
-      'More went to temporary files than the tables held. More memory or workers would spare the disks.',
+    // A load writes such files whatever the memory.
+    done.stages?.rounds?.temporary_bytes > Math.max(LARGE_BYTES, done.peak_table_bytes) &&
+      'The rounds wrote more to temporary files than the tables held. More memory or workers would spare the disks.',
     large(phases.waiting) && `It waited ${seconds(phases.waiting)} for workers, memory or its store. "tessera status" says which while a job waits.`,
     large(phases[LOST]) && 'Faults cost much of its time. With --store less of a load is lost, and with a lower --checkpoint-every, fewer rounds.',
   ].filter(Boolean);
@@ -52,8 +53,10 @@ export function showReport(job, events) {
   const faults = faultsOf(events);
   const phases = netPhases(done.phases, faults);
   const stages = stagesOf(job).map(stage => ({ ...stage, ofLoad: true }));
-  // What was sampled between the stages says nothing of the whole load.
-  const usage = name => name === 'load' && stages.length ? {} : done.stages?.[name];
+  // The load's own samples are from between its stages, so their idleness says nothing of the whole.
+  const usage = name => name === 'load' && stages.length
+    ? { temporary_bytes: sum([...stages, done.stages.load].map(stage => stage?.temporary_bytes ?? 0)) }
+    : done.stages?.[name === LOST ? 'recovery' : name];
   const parts = Object.entries(phases).filter(([, time]) => time > 0)
     .flatMap(([name, time]) => [{ ...usage(name), name, seconds: time }, ...name === 'load' ? stages : []]);
   show('phases', html('table', {},

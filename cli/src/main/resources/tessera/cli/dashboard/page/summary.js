@@ -58,7 +58,7 @@ function memoryFigure(job, { tables, workers }) {
   const spilled = temporaryBytes(usage) ? `; ${bytes(temporaryBytes(usage))} to temporary files` : '';
   if (job.state === 'done') {
     const peak = usage.peak_table_bytes;
-    return figure('Peak of its tables', peak ? bytes(peak) : '–', peak ? `${percent(usage.peak_heap_share)} of the fullest heap${spilled || '; no temporary files'}` : 'not sampled');
+    return figure('Peak of its tables', peak ? bytes(peak) : '–', peak ? `${percent(Math.max(0.01, usage.peak_heap_share))} of the fullest heap${spilled || '; no temporary files'}` : 'not sampled');
   }
   const held = sum(tables.map(table => table.bytes));
   const fullest = Math.max(0, ...workers.map(worker => (worker.memory ?? 0) / worker.heap_bytes));
