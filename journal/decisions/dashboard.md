@@ -48,7 +48,7 @@ Three sources of progress were considered:
 | The share of a step's first parallel loop that is done, sent with heartbeats | Taken. It costs one volatile field, and every step has such a loop. A step may override it |
 
 The bar therefore moves by whole partitions or splits. Loading shows a bar for each of its steps, not one for all: the number of steps depends on what the
-first ones find, and one bar would have needed invented weights. The number of rounds is known only to the program, so it says so with `expectRounds`.
+first ones find, and one bar would have needed invented weights. (The page [now has one](what-operators-see.md), from measured ones.) The number of rounds is known only to the program, so it says so with `expectRounds`.
 
 An aggregate that a round did not update used to be shown with its identity, such as 9223372036854775807 for a minimum. Hiding values that equal the identity would also have hidden
 a real count of 0, so workers now report which aggregates they updated.

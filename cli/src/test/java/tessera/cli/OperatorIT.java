@@ -237,7 +237,8 @@ class OperatorIT {
         .until(
             () ->
                 cluster.job("nightly").orElseThrow().usage().stream()
-                    .anyMatch(field -> field.name().equals(name) && field.value().matches(pattern)));
+                    .anyMatch(
+                        field -> field.name().equals(name) && field.value().matches(pattern)));
   }
 
   private static void leaseFromAFrontierUntilTheLeasesRunOut() throws Exception {

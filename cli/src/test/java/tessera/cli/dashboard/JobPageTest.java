@@ -85,11 +85,11 @@ class JobPageTest {
           name,
           number,
           "pagerank",
-          0,
+          -1,
           its,
           round,
           0,
-          "",
+          its == JobState.WAITING ? "giving way to " + MARKUP : "",
           1000,
           step,
           List.of(),
@@ -151,6 +151,22 @@ class JobPageTest {
     job.follows("last-night", stages("reading names", 10), phases(10, 25, 0));
     job.in("loading: reading names", 50, stages("reading names", 10));
     browser.awaitText("step", "12%, about 70 s left", "judging by the job last-night");
+  }
+
+  @Test
+  void aJobThatGivesWaySaysSoAndPromisesNoEnd() {
+    round(1, 2);
+    job.add("fault", 3, Field.of("cause", "worker-1 stopped answering"));
+    job.state = JobState.WAITING;
+    browser.awaitText("jobs", "priority -1", "giving way to " + MARKUP);
+    browser.awaitText("title", "priority -1");
+    browser.awaitText("barrier", "giving way to " + MARKUP);
+    browser.awaitText("whole", "10%, with no estimate");
+
+    job.add("continued", 9, Field.of("round", 1));
+    job.state = JobState.RUNNING;
+    browser.awaitText("incidents", "Went on from round 1, after giving way");
+    assertThat(browser.text("incidents")).doesNotContain("known once");
   }
 
   @Test

@@ -138,7 +138,9 @@ class LoadFaultsTest {
 
     List<Double> lost =
         ending.events().stream()
-            .flatMap(event -> event.get("earlier_lost_seconds").or(() -> event.get("lost_seconds")).stream())
+            .flatMap(
+                event ->
+                    event.get("earlier_lost_seconds").or(() -> event.get("lost_seconds")).stream())
             .map(Double::valueOf)
             .toList();
     assertThat(lost).hasSize(2);

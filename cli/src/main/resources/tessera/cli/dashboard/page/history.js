@@ -35,9 +35,13 @@ export function faultsOf(events) {
         undivided -= fault.cost;
       }
       open = [];
+    } else if (event.event === 'continued') {
+      // It gave way before it had recovered, so no recovery will count these.
+      open = [];
     }
   }
-  return faults;
+  const ended = ['done', 'failed', 'cancelled'].includes(events.at(-1)?.event);
+  return faults.map(fault => ({ ...fault, pending: !ended && open.includes(fault) }));
 }
 
 export const costOf = faults => sum(faults.map(fault => fault.cost ?? 0));

@@ -1,4 +1,4 @@
-// How far the whole job is, and when it will end. See journal/decisions/dashboard.md for the shares.
+// How far the whole job is, and when it will end. See journal/decisions/what-operators-see.md for the shares.
 
 import { byId, colour, faint, hasStopped, html, row, seconds, show, sum } from './dom.js';
 import { stagesOf, typical, unevenness } from './history.js';
@@ -101,7 +101,7 @@ export function showProgress(job, events, jobs, serves) {
   const plan = planFor(job, jobs);
   const whole = plan ? forecast(job, events, plan) : { done: 0 };
   show('step',
-    row(html('span', { id: 'whole' }, 'The whole job: ', html('b', {}, `${Math.floor(100 * whole.done)}%`), ending(whole)), faint(plan?.basis)),
+    row(html('span', { id: 'whole' }, 'The whole job: ', html('b', {}, `${Math.floor(100 * whole.done)}%`), ending(job.state === 'waiting' ? {} : whole)), faint(plan?.basis)),
     track(plan ?? { shares: { load: 1 } }, whole.done),
     current);
 }

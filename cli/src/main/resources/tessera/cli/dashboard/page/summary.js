@@ -10,13 +10,17 @@ const NOT_SIZES = new Set(['event', 'count', 'at', 'slowest_worker', 'pages', 'l
 const figure = (name, value, note) => html('div', {}, faint(name), html('b', {}, value), faint(note));
 const counted = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
 
+const standing = ({ owner, priority }) => [owner && `owner ${owner}`, priority !== 0 && `priority ${priority}`].filter(Boolean).join(', ');
+
 export function showNavigation({ jobs, chosen, workers }) {
   const wanted = byId('filter').value.trim().toLowerCase();
-  const matching = jobs.filter(job => `${job.name} ${job.code} ${job.state}`.toLowerCase().includes(wanted));
+  const matching = jobs.filter(job => `${job.name} ${job.code} ${job.state} ${job.owner ?? ''}`.toLowerCase().includes(wanted));
   show('jobs', matching.length === 0 ? faint(jobs.length ? 'No job matches' : 'None yet') : matching.map(job =>
     html('a', { href: `#${job.name}`, 'aria-current': job.name === chosen ? 'page' : undefined },
       row(html('b', {}, job.name), badge(job.state)),
-      html('small', {}, `${job.code.split('.').pop()}, round ${count(job.round)}`))));
+      html('small', {}, `${job.code.split('.').pop()}, round ${count(job.round)}`),
+      html('small', {}, standing(job)),
+      job.state === 'waiting' && html('small', { class: 'reason' }, job.detail))));
   show('cluster',
     row('Workers', html('b', {}, count(workers.length))),
     row('Threads', html('b', {}, count(sum(workers.map(worker => worker.threads))))),
@@ -30,7 +34,7 @@ export function showTitle(job, wanted, showsLogs) {
   const { seconds: took, ...loaded } = job.latest.loaded ?? {};
   const sizes = Object.entries(loaded).filter(([name, size]) => !NOT_SIZES.has(name) && size !== 0);
   const input = sizes.map(([name, size]) => `${count(size)} ${name.replaceAll('_', ' ')}`).join(', ');
-  show('title', html('b', {}, job.name), badge(job.state), faint(job.code, input && ` · ${input}, loaded in ${seconds(took)}`),
+  show('title', html('b', {}, job.name), badge(job.state), faint(job.code, standing(job) && ` · ${standing(job)}`, input && ` · ${input}, loaded in ${seconds(took)}`),
     showsLogs
       ? html('a', { class: 'log', href: `log?${new URLSearchParams({ job: job.name })}` }, 'Log')
       : html('span', { class: 'log faint' }, 'Its log: ', html('code', {}, `tessera logs ${job.name} --cluster DIR`)));
@@ -70,7 +74,7 @@ function faultFigure(job, faults) {
   const rounds = sum(faults.map(fault => fault.recovery?.repeated_rounds ?? 0));
   const notes = [
     settled.length > 0 && `${seconds(costOf(settled))} lost, ${counted(rounds, 'round')} repeated`,
-    settled.length < faults.length && `the cost of ${faults.length - settled.length} is not known${job.state === 'failed' || job.state === 'cancelled' ? '' : ' yet'}`];
+    settled.length < faults.length && `the cost of ${faults.length - settled.length} is not known${faults.some(fault => fault.pending) ? ' yet' : ''}`];
   return figure('Faults', count(faults.length), notes.filter(Boolean).join('; ') || (job.state === 'recovering' ? 'recovering now' : 'none'));
 }
 

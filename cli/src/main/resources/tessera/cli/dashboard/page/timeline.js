@@ -8,8 +8,10 @@ const SPANS = { loaded: 'loading', pass: 'exchange', round: 'compute', moved: 'w
 const UNLISTED = new Set(['round', 'pass', 'checkpoint', 'loaded', 'fault', 'recovery']);
 const LETTER_PIXELS = 6.5;
 
-function faultStory({ cause, cost, recovery, inLoad }) {
-  const price = cost === undefined ? `What it costs is known once ${inLoad ? 'the load has ended' : 'the job has recovered'}` : `It cost ${seconds(cost)}`;
+function faultStory({ cause, cost, recovery, inLoad, pending }) {
+  const price = pending
+    ? `What it costs is known once ${inLoad ? 'the load has ended' : 'the job has recovered'}`
+    : cost !== undefined && `It cost ${seconds(cost)}`;
   const repeats = recovery?.repeated_rounds ? `, with ${recovery.repeated_rounds} to repeat` : '';
   const next = recovery && (inLoad ? `The load went on with ${recovery.workers} workers` : `Back at round ${recovery.from_round} on ${recovery.workers} workers${repeats}`);
   return [cause, price, next].filter(Boolean).join('. ');
@@ -24,6 +26,8 @@ function story(event, events) {
         unevenness(events, event.place) ? 'the reading of one large file' : event.workers}, in ${event.place}`;
     case 'moved':
       return `Moved partitions in ${seconds(event.seconds)}, with no rollback: ${event.cause}`;
+    case 'continued':
+      return `Went on from round ${event.round}, after giving way`;
     case 'slow_machine':
       return `${event.worker} has a slow ${event.resource}: ${event.message}`;
     case 'bad_copy':

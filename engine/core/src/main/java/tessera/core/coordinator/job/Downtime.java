@@ -91,7 +91,6 @@ final class Downtime {
 
   /** An epoch has ended, by a fault or by choice. Of several faults, the first is the cause. */
   void began(String cause, boolean fault) {
-    load.epochEnded(scheduler.nowNanos());
     if (fault) {
       List<Field> fields = new ArrayList<>(List.of(Field.of("cause", cause)));
       if (interruption != null && interruption.fault) {
@@ -100,6 +99,8 @@ final class Downtime {
       }
       metadata.events.add("fault", fields);
     }
+    // Only now, since the work that this interrupts is not lost to an earlier fault.
+    load.epochEnded(scheduler.nowNanos());
     if (interruption == null || (fault && isRebalancing())) {
       interruption = new Interruption(cause, fault, scheduler.nowNanos());
     }
