@@ -39,5 +39,5 @@ Real networks have since run this twice, and it paid on neither. The code is in 
 By the first, using a connection once costs as much as relaying 140 KB, and a pair had 87 KB to send. The trials were too noisy to find that out, and each round ended with one more round trip.
 So the trials, the uncounted batches and their acknowledgements are gone. All are single runs, and a higher threshold was never timed: rounds that send megabytes a pair on more than 128 workers may lose by this.
 
-**The load keeps them.** It opens them only once a worker has moved more than its windows hold, and uses them for a whole stage. A load of URLs fetches about 9 GB a worker at the target's density, or 18 MB a pair among 500: over a hundred times
+**The load keeps them.** It opens one only [once its pair has moved an eighth of a window](small-jobs-on-wide-clusters.md), and uses them for a whole stage. A load of URLs fetches about 9 GB a worker at the target's density, or 18 MB a pair among 500: over a hundred times
 that cost. Relayed, [each of those bytes travelled 1.85 times](load-on-wide-clusters.md), on a link that is the load's floor. That is arithmetic: the load has not been timed with and without them.
