@@ -93,5 +93,7 @@ With 700M links and a kill every 5.4 s, 44043f26 ended after 100.4, 76.2 and 80.
 
 ## What is left
 
+[A later entry](waiting-for-a-repair.md) ended these two.
+
 - A slow machine gets as many of a repair's tasks as any other. On 24 machines half had finished after 8.3 s, and the last after 14.8.
 - A partition that is being built when an epoch ends is begun again.

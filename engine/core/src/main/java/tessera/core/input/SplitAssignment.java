@@ -72,12 +72,13 @@ public final class SplitAssignment {
   }
 
   /** Shares some splits of an input of so many bytes among the workers. */
-  public static SplitAssignment ofSome(List<Split> splits, long inputBytes, Placement placement) {
+  public static SplitAssignment ofSome(
+      List<Split> splits, long inputBytes, List<Placement.Machine> workers) {
     // A lost worker's splits lie on a few machines. Plain text costs those more to send than to
     // parse, so they read it all. Compressed splits are shared as if they were the whole input.
     boolean compressed = splits.stream().allMatch(Split::isCompressed);
     long bytes = compressed ? splits.stream().mapToLong(Split::bytes).sum() : inputBytes;
-    return new SplitAssignment(splits, placement.machines(), MAX_WORKER_SHARES * bytes);
+    return new SplitAssignment(splits, workers, MAX_WORKER_SHARES * bytes);
   }
 
   /** To assign splits to partitions, each is taken for a worker with one thread. */

@@ -337,6 +337,11 @@ final class Backlog {
         .findFirst();
   }
 
+  /** Whether one of this worker's own tasks could be claimed. */
+  synchronized boolean hasAny(Predicate<Entry> ready) {
+    return unclaimed.stream().map(Unclaimed::entry).anyMatch(ready);
+  }
+
   /** The stage of a task that is running here. */
   synchronized Optional<Integer> runningPart() {
     return running.stream().findFirst().map(run -> run.entry.part);

@@ -49,6 +49,7 @@ sealed interface Command {
    * @param storing where the results go that its tasks compute, besides their workers
    * @param supersedes whether its results make those of its inputs unnecessary: see {@link
    *     Stage#stored}
+   * @param readsOnlyResults see {@link Stage#readingOnlyResults}
    */
   record Part(
       long stage,
@@ -58,7 +59,8 @@ sealed interface Command {
       List<Source> inputs,
       List<Inbox.Cells> cells,
       Optional<Storing> storing,
-      boolean supersedes) {}
+      boolean supersedes,
+      boolean readsOnlyResults) {}
 
   /** Files with this prefix. Unless {@code always}, only of results that took long to make. */
   record Storing(String prefix, boolean always) {}

@@ -227,7 +227,8 @@ final class Lineage {
         inputs,
         cells,
         stored.storingOf(stage),
-        stage.storing == Stage.Storing.ALWAYS);
+        stage.storing == Stage.Storing.ALWAYS,
+        stage.readsOnlyResults);
   }
 
   private List<Missing> inputsFirst() {

@@ -34,10 +34,13 @@ import tessera.core.step.TaskThread;
  *       link and end together. A turn ends with the last request, so a slow holder idles no link.
  *   <li>Where each holder has little for a task, the messages would cost more than their bytes. So
  *       one fetch is for a <em>span</em> of adjacent tasks, which may be just one.
+ *   <li>While tasks wait for lost results to be made again, their spans are fetched <em>early</em>,
+ *       from the results that exist. That is one at a time, since the repair needs the link too.
  * </ul>
  *
  * <pre>
  * a span:  planned --one of its tasks, or one shortly before, begins--&gt; fetching --&gt; fetched
+ *          planned --its tasks wait, and a thread is idle--&gt; fetching
  *          fetched --its tasks have ended, or the step and those that read it have--&gt; deleted
  * </pre>
  */
@@ -73,6 +76,9 @@ final class ReadAhead {
     /** Those that are fetched as soon as this one is needed, and itself. */
     List<Planned> window = List.of();
 
+    /** The sources that did not exist when it was fetched early. */
+    BitSet leftOut = new BitSet();
+
     boolean begun;
     @Nullable LocalFile file;
 
@@ -101,6 +107,7 @@ final class ReadAhead {
   private final Queue<Turn> waiting = new ArrayDeque<>();
   private int freeTurns;
   private boolean closed;
+  private final AtomicBoolean fetchingEarly = new AtomicBoolean();
 
   ReadAhead(Supplier<LocalFile> files, Fetcher fetcher) {
     this.files = files;
@@ -171,12 +178,51 @@ final class ReadAhead {
     List<Planned> window = find(part, task).map(own -> own.window).orElse(List.of());
     for (Planned each : window) {
       if (each.span.tasks.contains(task) || isDue.test(each.span)) {
-        Optional<LocalFile> file = claim(each);
+        Optional<LocalFile> file = claim(each, new BitSet());
         if (file.isPresent()) {
-          fetch(each, file.get(), thread);
+          Turn turn = queue();
+          thread.inBackground(
+              () -> endFetch(each, turn), () -> fetch(each, file.get(), turn, thread));
         }
       }
     }
+  }
+
+  /**
+   * On an idle thread: fetches the next span whose tasks wait, and says whether there was one.
+   *
+   * @param awaited for such a span, those of its sources that do not exist yet
+   */
+  boolean fetchEarly(Function<Span, Optional<BitSet>> awaited, TaskThread thread) {
+    if (!fetchingEarly.compareAndSet(false, true)) {
+      return false;
+    }
+    try {
+      for (Planned each : unbegun()) {
+        Optional<LocalFile> file =
+            awaited.apply(each.span).flatMap(lacking -> claim(each, lacking));
+        if (file.isPresent()) {
+          Turn turn = queue();
+          try {
+            fetch(each, file.get(), turn, thread);
+          } finally {
+            endFetch(each, turn);
+          }
+          return true;
+        }
+      }
+      return false;
+    } finally {
+      fetchingEarly.set(false);
+    }
+  }
+
+  /** Those sources of a running task's input that it must fetch itself, as its span came early. */
+  synchronized BitSet leftOut(int part, int task, int input) {
+    return find(part, task)
+        .filter(own -> own.span.keys.input() == input)
+        .map(own -> (BitSet) own.leftOut.clone())
+        .orElseGet(BitSet::new);
   }
 
   /**
@@ -230,19 +276,26 @@ final class ReadAhead {
     all.forEach(this::deleteIfUnused);
   }
 
-  private void fetch(Planned planned, LocalFile file, TaskThread thread) throws IOException {
-    Turn turn = queue();
-    thread.inBackground(
-        () -> {
-          turn.pass();
-          planned.bySource.complete(Optional.empty());
-          deleteIfUnused(planned);
-        },
-        () -> {
-          thread.awaitDetached(turn.come);
-          List<Block> blocks = fetcher.fetch(planned.span, file, turn::pass, thread);
-          planned.bySource.complete(Optional.of(bySource(blocks)));
-        });
+  private void fetch(Planned planned, LocalFile file, Turn turn, TaskThread thread) {
+    Span span = planned.span;
+    BitSet sources = (BitSet) span.sources.clone();
+    sources.andNot(planned.leftOut);
+    thread.awaitDetached(turn.come);
+    List<Block> blocks =
+        fetcher.fetch(
+            new Span(span.part, span.keys, sources, span.tasks), file, turn::pass, thread);
+    planned.bySource.complete(Optional.of(bySource(blocks)));
+  }
+
+  /** Also if it was broken off, or never began. */
+  private void endFetch(Planned planned, Turn turn) {
+    turn.pass();
+    planned.bySource.complete(Optional.empty());
+    deleteIfUnused(planned);
+  }
+
+  private synchronized List<Planned> unbegun() {
+    return all.stream().filter(each -> !each.begun).toList();
   }
 
   private static Map<Integer, Result> bySource(List<Block> blocks) {
@@ -259,11 +312,12 @@ final class ReadAhead {
   }
 
   /** Returns the file to fetch into, if the caller is the first. */
-  private synchronized Optional<LocalFile> claim(Planned planned) {
+  private synchronized Optional<LocalFile> claim(Planned planned, BitSet leftOut) {
     if (planned.begun || planned.unfinished.isEmpty()) {
       return Optional.empty();
     }
     planned.begun = true;
+    planned.leftOut = leftOut;
     planned.file = files.get();
     return Optional.of(planned.file);
   }

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tessera.core.input.LocalFiles;
+import tessera.core.step.Aborted;
 import tessera.core.step.Step;
 import tessera.core.step.TaskThread;
 import tessera.core.step.TaskThreads;
@@ -27,6 +28,14 @@ import tessera.protocol.Wire;
 /**
  * One worker's part in a step that runs tasks. Each result is kept as soon as its task ends. A task
  * may read what others make in the same step: see {@link Sources}.
+ *
+ * <pre>
+ * tasks --none is ready or running, results are awaited, and the sequel has work--&gt; sequel
+ * sequel --a task is ready, or it has done what it can--&gt; tasks
+ * tasks --none is left--&gt; sequel, for the last time
+ * </pre>
+ *
+ * A thread that must wait, and has no sequel to turn to, fetches for the tasks that wait.
  */
 final class RunStep implements Step {
   /** So many of the threads that have run out of tasks go on to back up other workers'. */
@@ -48,6 +57,9 @@ final class RunStep implements Step {
   final StepReads reads;
   private final Optional<StageRunner.Sequel> sequel;
   private volatile boolean inSequel;
+
+  /** Tells the threads to leave the tasks for the sequel, and to come back afterwards. */
+  private volatile boolean sequelIsDue;
 
   /** By part. */
   private final List<Optional<Collector>> collectors;
@@ -102,6 +114,15 @@ final class RunStep implements Step {
 
   @Override
   public void run(TaskThreads threads) throws IOException {
+    try {
+      runTasksAndSequel(threads);
+    } catch (IOException | RuntimeException e) {
+      costs.log(parts.getLast().kind());
+      throw e;
+    }
+  }
+
+  private void runTasksAndSequel(TaskThreads threads) throws IOException {
     width =
         IntStream.range(0, parts.size())
             .map(part -> works.serving(part).maxThreads())
@@ -111,27 +132,61 @@ final class RunStep implements Step {
         backlog.hurry(this::isReady);
       }
       reads.begin(backlog, width);
-      AtomicInteger claiming = new AtomicInteger(width);
-      threads.forEach(
-          width,
-          (thread, item) -> {
-            try {
-              work(thread, item, claiming);
-            } catch (Throwable thrown) {
-              // It is reported once all threads have ended, and some may await this one's results.
-              sources.add(newsOf(List.of(), /* failed= */ true));
-              throw thrown;
-            }
-          });
+      runTasks(threads);
+      while (sequelIsDue) {
+        sequelIsDue = false;
+        runSequel(new YieldingThreads(threads, sources::news, this::needsThreads));
+        runTasks(threads);
+      }
     } finally {
       reads.ahead.close();
     }
     storedLast.forEach(this::upload);
     if (sequel.isPresent() && !sources.isGivenUp()) {
-      inSequel = true;
-      sequel.get().work().run(threads);
+      runSequel(threads);
+    }
+  }
+
+  private void runTasks(TaskThreads threads) throws IOException {
+    AtomicInteger claiming = new AtomicInteger(width);
+    threads.forEach(
+        width,
+        (thread, item) -> {
+          try {
+            work(thread, item, claiming);
+          } catch (Throwable thrown) {
+            // It is reported once all threads have ended, and some may await this one's results.
+            sources.add(newsOf(List.of(), /* failed= */ true));
+            throw thrown;
+          }
+        });
+  }
+
+  private void runSequel(TaskThreads threads) throws IOException {
+    inSequel = true;
+    try {
+      sequel.orElseThrow().work().run(threads);
+    } catch (Aborted aborted) {
+      if (!(threads instanceof YieldingThreads yielding && yielding.haveYielded())) {
+        throw aborted;
+      }
+    } finally {
       inSequel = false;
     }
+  }
+
+  private boolean needsThreads() {
+    return sources.isGivenUp() || backlog.hasAny(this::isReady);
+  }
+
+  /** On a thread that has found no task, while results are awaited. */
+  private boolean turnsToSequel() {
+    if (backlog.runningPart().isEmpty()
+        && sequel.filter(each -> each.hasWork().getAsBoolean()).isPresent()) {
+      sequelIsDue = true;
+      sources.wake();
+    }
+    return sequelIsDue;
   }
 
   private void work(TaskThread thread, int item, AtomicInteger claiming) throws IOException {
@@ -142,6 +197,9 @@ final class RunStep implements Step {
     }
     Shift shift = new Shift(thread);
     shift.runTasks(item < MAX_WATCHERS);
+    if (sequelIsDue) {
+      return;
+    }
     int left = claiming.decrementAndGet();
     // A sweep after the last task would only hold the step up.
     if (left <= 1) {
@@ -294,28 +352,42 @@ final class RunStep implements Step {
       this.thread = thread;
     }
 
-    /** Returns once no task is left that it could claim. */
+    /** Returns once no task is left that it could claim, or the sequel is due. */
     void runTasks(boolean watches) throws IOException {
       while (true) {
         CompletableFuture<Boolean> news = sources.news();
+        if (sequelIsDue) {
+          turnTo(Stages.NOBODY);
+          return;
+        }
         boolean settled = sources.isSettled();
         long sinceNanos = thread.nowNanos();
         Optional<Backlog.Run> next = backlog.claim(RunStep.this::isReady, sources.whole(), thread);
         if (next.isEmpty()) {
           turnTo(Stages.NOBODY);
-          if (settled) {
+          if (settled || turnsToSequel()) {
             return;
           }
-          next = watches ? backlog.backUp(sources.whole(), news::isDone, thread) : next;
-        }
-        if (next.isPresent()) {
-          run(next.get());
+          if (!reads.fetchEarly(backlog, thread)) {
+            awaitNews(news, watches);
+          }
         } else {
-          thread.await(news);
+          run(next.get());
         }
         if (!settled && part != parts.size() - 1) {
           delayNanos.addAndGet(thread.nowNanos() - sinceNanos);
         }
+      }
+    }
+
+    /** Returns sooner if it has backed up a neighbour's task. */
+    private void awaitNews(CompletableFuture<Boolean> news, boolean watches) throws IOException {
+      Optional<Backlog.Run> late =
+          watches ? backlog.backUp(sources.whole(), news::isDone, thread) : Optional.empty();
+      if (late.isPresent()) {
+        run(late.get());
+      } else {
+        thread.await(news);
       }
     }
 
@@ -336,6 +408,7 @@ final class RunStep implements Step {
         List<Holding> held = running.runUnlessCancelled();
         if (sources.add(newsOf(held, /* failed= */ false))) {
           unannounced.addAll(held);
+          costs.madeAwaited(parts.get(part).kind(), thread.nowNanos());
         }
       } catch (Sources.Unavailable _) {
         run.giveUp();

@@ -43,6 +43,9 @@ public final class ScanStage {
   private static final long SMALL_TASK_BYTES = 8 << 20;
   private static final int MIN_SMALL_TASKS_PER_THREAD = 2;
 
+  /** A task is quicker on a machine whose cores and link are not all taken. */
+  private static final int THREADS_PER_LATE_TASK = 2;
+
   /** Makes one task's result. */
   @FunctionalInterface
   public interface Reader {
@@ -406,10 +409,13 @@ public final class ScanStage {
             .sorted(Comparator.comparingLong(i -> shuffled ? Stage.hash(0, tasks[i]) : i))
             .toList();
     List<Split> joined = order.stream().map(i -> joined(tasks[i])).toList();
-    SplitAssignment assignment = SplitAssignment.ofSome(joined, bytes(), placement);
+    int[] readers = readersOf(tasks.length, placement);
+    List<Placement.Machine> machines =
+        Arrays.stream(readers).mapToObj(placement.machines()::get).toList();
+    SplitAssignment assignment = SplitAssignment.ofSome(joined, bytes(), machines);
     Stage.Offer[] offers = new Stage.Offer[tasks.length];
     for (int place = 0; place < tasks.length; place++) {
-      int reader = assignment.readerOf[place];
+      int reader = readers[assignment.readerOf[place]];
       int[] holders = assignment.holders[place];
       boolean travels =
           joined.get(place).isCompressed()
@@ -419,12 +425,44 @@ public final class ScanStage {
     return List.of(offers);
   }
 
+  /**
+   * The workers that are to share so many tasks: all, unless any of them can read any split, and
+   * the tasks are too few to occupy them. The job then waits for a single task's time, so those
+   * take them that have read fastest, and none whose code is still cold.
+   */
+  private int[] readersOf(int tasks, Placement placement) {
+    int[] all = IntStream.range(0, placement.workers()).toArray();
+    if (tasks == stage.tasks() || isStoredOnAny(placement)) {
+      return all;
+    }
+    double[] speeds = stages.speeds(stage);
+    IntStream.Builder chosen = IntStream.builder();
+    long threads = 0;
+    for (int worker :
+        Arrays.stream(stages.holders(stage))
+            .filter(each -> each != Stages.NOBODY)
+            .distinct()
+            .boxed()
+            .sorted(Comparator.comparingDouble(each -> -speeds[each]))
+            .toList()) {
+      if (threads < (long) THREADS_PER_LATE_TASK * tasks) {
+        chosen.add(worker);
+        threads += placement.machines().get(worker).threads();
+      }
+    }
+    return threads < tasks ? all : chosen.build().sorted().toArray();
+  }
+
   /** Whether the splits say where they are, and none is on a worker's machine. */
   private boolean isStoredElsewhere(Placement placement) {
+    return scan.splits().stream().anyMatch(each -> !each.hosts().isEmpty())
+        && !isStoredOnAny(placement);
+  }
+
+  private boolean isStoredOnAny(Placement placement) {
     Set<String> hosts =
         scan.splits().stream().flatMap(each -> each.hosts().stream()).collect(Collectors.toSet());
-    return !hosts.isEmpty()
-        && placement.machines().stream().noneMatch(each -> hosts.contains(each.host()));
+    return placement.machines().stream().anyMatch(each -> hosts.contains(each.host()));
   }
 
   /** One split of the task's size, which lies where its middle one does. */

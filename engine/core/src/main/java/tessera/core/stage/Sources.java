@@ -59,7 +59,6 @@ final class Sources {
 
   /** Takes an announcement, and says whether it was news. The first holder of a result counts. */
   boolean add(Request.Made made) {
-    CompletableFuture<Boolean> told;
     synchronized (this) {
       boolean changed = made.failed();
       givenUp |= made.failed();
@@ -76,11 +75,19 @@ final class Sources {
       if (!changed) {
         return false;
       }
+    }
+    wake();
+    return true;
+  }
+
+  /** Has the threads that wait for {@link #news} look again. */
+  void wake() {
+    CompletableFuture<Boolean> told;
+    synchronized (this) {
       told = news;
       news = new CompletableFuture<>();
     }
     told.complete(true);
-    return true;
   }
 
   synchronized boolean isSettled() {
@@ -148,7 +155,8 @@ final class Sources {
     return byHolder;
   }
 
-  private synchronized BitSet awaitedOf(Command.Source source) {
+  /** Those of an input's results that are not held yet. */
+  synchronized BitSet awaitedOf(Command.Source source) {
     return (BitSet) known(source).awaited.clone();
   }
 

@@ -67,6 +67,7 @@ public final class Stage {
   int cells;
   Optional<IntUnaryOperator> cellOfTask = Optional.empty();
   boolean canBeCopied = true;
+  boolean readsOnlyResults;
   Storing storing = Storing.NEVER;
 
   /** The stage whose tasks make these results beside their own. */
@@ -187,7 +188,15 @@ public final class Stage {
     return with(copy -> copy.storing = Storing.ALWAYS);
   }
 
-  /** The same only for results whose own task took far longer than copying them will. */
+  /**
+   * Says that its tasks use nothing of their epoch but other stages' results. So even one that is
+   * {@linkplain Stages#place placed} goes on when the epoch ends.
+   */
+  public Stage readingOnlyResults() {
+    return with(copy -> copy.readsOnlyResults = true);
+  }
+
+  /** As {@link #stored}, for results whose own task took far longer than copying them will. */
   Stage storedIfSlow() {
     return with(copy -> copy.storing = Storing.IF_SLOW);
   }
@@ -245,6 +254,7 @@ public final class Stage {
     copy.cells = cells;
     copy.cellOfTask = cellOfTask;
     copy.canBeCopied = canBeCopied;
+    copy.readsOnlyResults = readsOnlyResults;
     copy.storing = storing;
     copy.digested = digested;
     copy.sideOf = sideOf;

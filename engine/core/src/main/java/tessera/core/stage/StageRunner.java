@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import tessera.core.input.LocalFile;
@@ -30,10 +31,14 @@ public final class StageRunner {
    * What a worker goes on to in the step that runs a stage, as soon as it has no task left. So it
    * waits at no barrier for the others, and still answers them. The step may leave it out.
    *
+   * <p>It also fills the time in which the worker waits for lost results. It is then aborted as
+   * soon as a task can run, as at the end of an epoch, and run again later.
+   *
    * @param activity what users see of it
+   * @param hasWork whether it could get further with the results that are here
    */
-  public record Sequel(long stage, String activity, Body work) {
-    /** It sends no messages. */
+  public record Sequel(long stage, String activity, BooleanSupplier hasWork, Body work) {
+    /** It sends no messages, and asks for nothing. */
     @FunctionalInterface
     public interface Body {
       void run(TaskThreads threads) throws IOException;

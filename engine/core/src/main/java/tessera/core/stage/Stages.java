@@ -309,7 +309,10 @@ public final class Stages {
     }
     Lineage.Plan plan = planned.get();
     steps.doing(plan.activity());
-    steps.beginning(new Steps.Section(plan.ends(), holdings.nanosOf(plan.ends()), 1));
+    // Another stage of the same kind takes the place of an interrupted one, and does not follow it.
+    List<Long> parts = new ArrayList<>(plan.ends());
+    parts.add(Stage.hash(0, plan.parts().getLast().kind()));
+    steps.beginning(new Steps.Section(parts, holdings.nanosOf(plan.ends()), 1));
     if (plan.gatherers().isPresent() && steps.relayWindowBytes() > 0) {
       int pieceBytes = Math.min(Pushed.MAX_PIECE_BYTES, steps.relayWindowBytes());
       run(new Command.Push(plan.parts().getFirst(), plan.gatherers().get(), pieceBytes), Map.of());

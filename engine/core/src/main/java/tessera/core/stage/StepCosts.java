@@ -10,6 +10,7 @@ import org.slf4j.LoggerFactory;
  */
 final class StepCosts {
   private static final Logger LOG = LoggerFactory.getLogger(StepCosts.class);
+  private static final Logger STEPS = LoggerFactory.getLogger("steps");
   private static final long MIN_LOGGED_NANOS = 1_000_000_000;
 
   /** Counts blocks. */
@@ -54,6 +55,12 @@ final class StepCosts {
     tasks++;
     taskNanos += result.nanos;
     written.add(result.blocks());
+  }
+
+  /** These lines show what a repair waited for. */
+  synchronized void madeAwaited(String kind, long nowNanos) {
+    STEPS.debug(
+        "made an awaited result of {} after {} ms", kind, (nowNanos - startNanos) / 1_000_000);
   }
 
   synchronized void awaitedAnswer(long nanos) {

@@ -6,10 +6,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tessera.core.input.LocalFile;
@@ -78,6 +80,19 @@ final class StepReads {
         thread);
   }
 
+  /**
+   * On an idle thread: fetches some of what tasks that wait will read. False if nothing is left.
+   */
+  boolean fetchEarly(Backlog backlog, TaskThread thread) {
+    return ahead.fetchEarly(
+        span ->
+            backlog
+                .unclaimedOf(span.part(), span.tasks())
+                .filter(entry -> !sources.has(entry))
+                .map(_ -> sources.awaitedOf(sourceOf(span))),
+        thread);
+  }
+
   LocalFile createTemporary() {
     return createTemporary(files, machine);
   }
@@ -108,19 +123,34 @@ final class StepReads {
     long fetchedBytes = 0;
     if (!tasks.isEmpty()) {
       int local = blocks.size();
-      Function<Runnable, List<Block>> alone =
-          allAsked ->
-              fetch(transfer(thread).onAllAsked(allAsked), source, tasks, selection, into.get());
-      blocks.addAll(
-          selection instanceof Request.Keys keys
-              ? ahead.read(entry.task(), input, keys, wanted, thread, alone)
-              : alone.apply(() -> {}));
+      BiFunction<BitSet, Runnable, List<Block>> alone =
+          (some, allAsked) ->
+              fetch(transfer(thread).onAllAsked(allAsked), source, among(tasks, some), selection, into.get());
+      BitSet late = (BitSet) wanted.clone();
+      if (selection instanceof Request.Keys keys) {
+        late.and(ahead.leftOut(entry.part(), entry.task(), input));
+        BitSet rest = (BitSet) wanted.clone();
+        rest.andNot(late);
+        blocks.addAll(
+            ahead.read(entry.task(), input, keys, rest, thread, asked -> alone.apply(rest, asked)));
+      }
+      if (!late.isEmpty()) {
+        blocks.addAll(alone.apply(late, () -> {}));
+      }
       List<Block> fetched = blocks.subList(local, blocks.size());
       costs.fetched.add(fetched);
       fetchedBytes = fetched.stream().mapToLong(block -> block.bytes().length()).sum();
     }
     blocks.sort(Comparator.comparingInt(Block::task));
     return new Gathered(blocks, fetchedBytes);
+  }
+
+  private static NavigableMap<Integer, int[]> among(Map<Integer, int[]> byHolder, BitSet tasks) {
+    NavigableMap<Integer, int[]> some = new TreeMap<>();
+    byHolder.forEach(
+        (holder, its) -> some.put(holder, Arrays.stream(its).filter(tasks::get).toArray()));
+    some.values().removeIf(its -> its.length == 0);
+    return some;
   }
 
   byte[] serve(Request.Fetch fetch, LongSupplier clock) {
@@ -155,9 +185,11 @@ final class StepReads {
       return;
     }
     // A worker gets about as much as it holds for others.
-    Command.Source source = parts.get(part).inputs().get(wanted.getFirst().keys().input());
+    Command.Source source = sourceOf(wanted.getFirst());
     long held = results.bytesOf(source.stage(), wanted.getFirst().keys().section());
     if (held == 0) {
+      // It cannot tell how large they are, so it fetches ahead only in place of waiting.
+      ahead.plan(sources.isSettled() ? List.of() : wanted, 0);
       return;
     }
     long fitting = wanted.size() * (machine.heapBytes() / TEMPORARY_HEAP_FRACTION / 2) / held;
@@ -170,7 +202,7 @@ final class StepReads {
   private List<Block> fetch(
       ReadAhead.Span span, LocalFile into, Runnable allAsked, TaskThread thread) {
     Work.Keys keys = span.keys();
-    Command.Source source = parts.get(span.part()).inputs().get(keys.input());
+    Command.Source source = sourceOf(span);
     NavigableMap<Integer, int[]> tasks = sources.byHolder(source, span.sources());
     tasks.remove(worker);
     return fetch(
@@ -194,6 +226,10 @@ final class StepReads {
     }
     blocks.addAll(transfer.fetch(source.stage(), tasksByHolder, selection, into));
     return blocks;
+  }
+
+  private Command.Source sourceOf(ReadAhead.Span span) {
+    return parts.get(span.part()).inputs().get(span.keys().input());
   }
 
   private List<Block> select(long stage, int task, Request.Selection selection) {

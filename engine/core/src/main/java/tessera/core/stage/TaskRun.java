@@ -81,9 +81,10 @@ final class TaskRun implements TaskThread {
     return held;
   }
 
-  /** A pinned task may leave more than its result, and the next epoch may want it elsewhere. */
+  /** Other pinned tasks may read the epoch's tables, or leave more than their results. */
   private boolean outlivesEpoch() {
-    return !entry.pinned();
+    return !entry.pinned()
+        || (part.readsOnlyResults() && entry.origin() instanceof Backlog.Computed);
   }
 
   private void make() throws IOException {

@@ -503,7 +503,10 @@ public final class StoreCopy {
 
   private void restAfter(Pass ended) {
     long ticks = Math.min(REST_FACTOR * (store.clock.now() - ended.begunTick), MOST_REST_TICKS);
-    restsUntilTick = isLarge(ended.transfer.totalBytes()) ? store.clock.now() + ticks : 0;
+    // The output may have begun during this pass.
+    restsUntilTick =
+        Math.max(
+            restsUntilTick, isLarge(ended.transfer.totalBytes()) ? store.clock.now() + ticks : 0);
   }
 
   /** Rests if a manifest is large, since the job is writing its output and will soon have ended. */

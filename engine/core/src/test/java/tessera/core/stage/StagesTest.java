@@ -7,15 +7,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.core.input.BadRecords;
 import tessera.core.input.LocalFiles;
 import tessera.core.input.Scan;
@@ -343,6 +348,108 @@ class StagesTest {
     assertThat(ran).hasSize(MAPS + BUCKETS).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 2"})
+  void placedTaskGoesOnIntoTheNextEpochIfItReadsOnlyResults(boolean onlyResults, int runs) {
+    Stage one = Stage.of("map", new byte[0], 1);
+    Stage placed = onlyResults ? one.readingOnlyResults() : one;
+    List<StageRunner> workers = workers(1);
+    Semaphore gate = new Semaphore(onlyResults ? 0 : 1);
+    ThreadedWorkers first = inTurn(workers);
+    first.detaching = true;
+    beforeMap =
+        (_, _) -> {
+          beforeMap = (_, _) -> {};
+          first.aborted = true;
+          gate.acquireUninterruptibly();
+        };
+    assertThatThrownBy(() -> new Stages(first).place(placed, _ -> 0))
+        .hasCauseInstanceOf(Aborted.class);
+
+    ThreadedWorkers next = inTurn(workers);
+    next.onSleep = _ -> gate.release();
+    new Stages(next).place(placed, _ -> 0);
+
+    assertThat(ran).hasSize(runs);
+  }
+
+  @Test
+  void taskThatWaitsForLostResultsHasFetchedTheOthersMeanwhile() {
+    List<StageRunner> workers = workers(3);
+    Stage map = MAP.preferring(task -> task == 0 ? 2 : 1);
+    epoch(workers).require(map);
+    Stage sum =
+        Stage.of("sum of keys", new byte[0], BUCKETS)
+            .reading(MAP.preferring(_ -> 1))
+            .preferring(_ -> 0);
+    ThreadedWorkers steps = inTurn(workers.subList(0, 2));
+    AtomicLong early = new AtomicLong();
+    beforeMap = (_, _) -> early.set(steps.answeredBytes.get());
+
+    assertThat(new Stages(steps).summaries(sum).stream().map(StagesTest::number)).isEqualTo(SUMS);
+    assertThat(early.get())
+        .isGreaterThan(steps.answeredBytes.get() * 9 / 10)
+        .isLessThan(steps.answeredBytes.get());
+  }
+
+  @Test
+  @org.junit.jupiter.api.Timeout(60)
+  void sequelFillsTheWaitForLostResultsAndYieldsToTheTasksThatReadThem() {
+    List<StageRunner> workers = workers(2);
+    Stage sum = Stage.of("sum", new byte[0], 1).reading(MAP.preferring(_ -> 1));
+    ThreadedWorkers steps = new ThreadedWorkers(workers);
+    steps.sharing = false;
+    Stages stages = new Stages(steps);
+    CompletableFuture<Boolean> begun = new CompletableFuture<>();
+    beforeMap = (_, _) -> begun.join();
+    StageRunner.Sequel.Body endless =
+        threads ->
+            threads.forEach(
+                1,
+                (thread, _) -> {
+                  ran.add("sequel");
+                  for (boolean first = begun.complete(true); first; ) {
+                    thread.checkAborted();
+                  }
+                });
+    workers
+        .getFirst()
+        .goOnWith(
+            Optional.of(
+                new StageRunner.Sequel(sum.identity(), "", () -> !begun.isDone(), endless)));
+
+    stages.place(sum, _ -> 0);
+
+    assertThat(ran)
+        .filteredOn(task -> !task.startsWith("map"))
+        .containsExactly("sequel", "sum 0", "sequel");
+  }
+
+  @Test
+  void fewLostSplitsAreReadByWorkersThatHaveReadOthers() throws IOException {
+    List<StageRunner> workers = workers(12);
+    for (StageRunner worker : workers) {
+      worker.define(
+          "scan",
+          (_, _) ->
+              ScanStage.work(_ -> _ -> new SplitRead.Outcome(1, BadRecords.NONE, new byte[0])));
+    }
+    Scan.Source source =
+        _ ->
+            List.of(
+                IntStream.range(0, 24)
+                    .mapToObj(i -> new Split("file " + i, 0, 9, 9, "1", List.of()))
+                    .toList());
+    ScanStage.first(epoch(workers.subList(6, 12)), "scan", new byte[0], source).read();
+
+    Stages next = epoch(workers.subList(0, 11));
+    ScanStage scan = ScanStage.first(next, "scan", new byte[0], source);
+    assertThat(next.holders(scan.stage())).contains(Stages.NOBODY);
+    scan.read();
+
+    assertThat(Arrays.stream(next.holders(scan.stage())).min()).hasValue(6);
+  }
+
   @Test
   void taskThatHangsAfterItsEpochIsInterruptedAndRunAgain() {
     List<StageRunner> workers = workers(2);
@@ -438,15 +545,28 @@ class StagesTest {
               }
               return new byte[0];
             });
+    Work sum =
+        task -> {
+          ran.add("sum " + task.index());
+          return bytes(
+              task.read(0, task.index()).stream()
+                  .mapToLong(block -> number(block.bytes().read(new byte[0])))
+                  .sum());
+        };
+    runner.define("sum", (_, _) -> sum);
     runner.define(
-        "sum",
+        "sum of keys",
         (_, _) ->
-            task -> {
-              ran.add("sum " + task.index());
-              return bytes(
-                  task.read(0, task.index()).stream()
-                      .mapToLong(block -> number(block.bytes().read(new byte[0])))
-                      .sum());
+            new Work() {
+              @Override
+              public byte[] run(Task task) throws IOException {
+                return sum.run(task);
+              }
+
+              @Override
+              public Optional<Keys> keysOf(int task, byte[] argument) {
+                return Optional.of(new Keys(0, task, 0, -1, 2 * task));
+              }
             });
     return runner;
   }

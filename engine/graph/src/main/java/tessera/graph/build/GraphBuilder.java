@@ -148,6 +148,11 @@ public final class GraphBuilder {
     }
   }
 
+  /** Whether {@link #draft} has work without any new rows. */
+  public boolean hasPausedDraft() {
+    return drafts.stream().anyMatch(each -> !each.isDrafted);
+  }
+
   /** Of a worker that owns these partitions. */
   public Inventory inventory(int[] partitions, int[] shortOfDisk) {
     List<EdgePartition> complete = graph.partitions();

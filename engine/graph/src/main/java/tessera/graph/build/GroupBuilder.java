@@ -100,6 +100,9 @@ final class GroupBuilder {
   /** By the number of a route, a bit for each of its keys that is a sink. */
   final Map<Integer, long[]> sinks = new ConcurrentHashMap<>();
 
+  /** Whether it has got as far as its keys. */
+  boolean isDrafted;
+
   /** Whether every owner of its keys has replied. */
   boolean hasAllSinks;
 
@@ -178,6 +181,7 @@ final class GroupBuilder {
               threads,
               runs.size(),
               (thread, run) -> builderOf(thread, finders).findKeys(runs.get(run), external));
+          isDrafted = true;
         });
   }
 

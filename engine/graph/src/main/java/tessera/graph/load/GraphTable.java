@@ -63,6 +63,9 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** The room that rounds want, for copies of two checkpoints, beside a byte for each edge. */
   private static final long DISK_BYTES_PER_VERTEX = 40;
 
+  /** Groups do not combine their totals, so one that is left for later must be much the smaller. */
+  private static final int DRAFTED_PER_LATE_PARTITION = 8;
+
   private final Graph handle;
   private final GraphInput input;
   private final BlockSizes sizes;
@@ -234,7 +237,8 @@ public final class GraphTable implements KernelInput, KeyRanges {
                         new Sequel(
                             built,
                             Loader.LAYING_OUT,
-                            threads -> draftIfAllHere(built, owned, threads))));
+                            () -> builder().hasPausedDraft() || draftable(built, owned).length > 0,
+                            threads -> draftWhatIsHere(built, owned, threads))));
         yield new BuildStep(owned, _ -> {});
       }
       case Command.Draft(Optional<Long> built) -> {
@@ -403,12 +407,21 @@ public final class GraphTable implements KernelInput, KeyRanges {
     return held;
   }
 
-  private void draftIfAllHere(long built, int[] owned, TaskThreads threads) throws IOException {
+  private void draftWhatIsHere(long built, int[] owned, TaskThreads threads) throws IOException {
     adoption.rowsStage = Optional.of(built);
+    layOut(draftable(built, owned), threads);
+  }
+
+  /**
+   * The missing partitions whose rows are here, unless too many would be left for another group.
+   */
+  private int[] draftable(long built, int[] owned) {
     int[] missing = builder().missing(owned);
-    if (canLayOut(missing)) {
-      layOut(missing, threads);
-    }
+    int[] here =
+        Arrays.stream(missing).filter(each -> runner.result(built, each).isPresent()).toArray();
+    return DRAFTED_PER_LATE_PARTITION * (missing.length - here.length) <= here.length
+        ? here
+        : new int[0];
   }
 
   private boolean canLayOut(int[] wanted) {

@@ -83,7 +83,8 @@ final class PartitionStages {
    */
   static Stage build(List<RowStage> rows, Partitioning partitioning, int partitions) {
     Stage stage =
-        Stage.of(BUILD, Wire.encode(Build.class, new Build(rows.size(), partitioning)), partitions);
+        Stage.of(BUILD, Wire.encode(Build.class, new Build(rows.size(), partitioning)), partitions)
+            .readingOnlyResults();
     for (RowStage each : rows) {
       stage = each.feed(stage, partitioning.ranges());
     }

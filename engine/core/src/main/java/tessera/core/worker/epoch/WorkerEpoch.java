@@ -278,8 +278,24 @@ public final class WorkerEpoch {
     long extraWorkMicros;
   }
 
-  /** One step, such as a round: send, wait for every message, and finish. */
   private byte[] run(EpochMessage.Command command, Step step, Activity general, Costs costs)
+      throws IOException {
+    long startNanos = environment.scheduler().nowNanos();
+    try {
+      return runToEnd(command, step, general, costs);
+    } catch (IOException | RuntimeException e) {
+      STEPS.debug(
+          "{}.{} {}: cut short after {} ms",
+          epoch,
+          command.step(),
+          step.getClass().getName(),
+          (environment.scheduler().nowNanos() - startNanos) / 1_000_000);
+      throw e;
+    }
+  }
+
+  /** One step, such as a round: send, wait for every message, and finish. */
+  private byte[] runToEnd(EpochMessage.Command command, Step step, Activity general, Costs costs)
       throws IOException {
     Scheduler clock = environment.scheduler();
     long startNanos = clock.nowNanos();
