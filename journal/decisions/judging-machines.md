@@ -122,3 +122,4 @@ after killing the leader took 5.4 and 7.6 s, against 9.2 to 12.9 s in four runs 
 Added on 2027-01-08. `SlowMachinesTest.threeMachinesThatAreSlowInDifferentWaysAreAllLeftOut` failed after an unrelated change shifted its timing. The third machine's disk was named slow in the middle of the
 recovery that left out the other two. That recovery waited 4.7 s for it, and the job then kept it, since waiting from before a machine is an outlier counts as the cost of a set-up and so raises the price of leaving it out.
 A recovery now keeps what it has loaded. So one that is held up by a machine that is named slow begins again without it, and does not weigh the cost. The limit of a quarter of the workers still ends that.
+On 496 machines it ended only after 109 s, so [this now holds only for jobs without input](slow-machines-among-hundreds.md).

@@ -82,6 +82,7 @@ class MovesTest {
   private int rounds = 30;
   private int newcomers = 12;
   private int kernelWork = 25;
+  private int slowDiskFrom = Integer.MAX_VALUE;
   private long seed = 1;
 
   /**
@@ -225,6 +226,22 @@ class MovesTest {
     assertThat(figures(ending, "recovery", "workers")).isEmpty();
     assertThat(figures(ending, "round", "seconds")).hasSize(rounds);
     assertThat(ranTasks).as("its partitions are made again").isFalse();
+  }
+
+  /** Checkpoints go around its disk, and rounds do not read it. */
+  @ParameterizedTest
+  @EnumSource(names = {"NOTICE", "JOINING"})
+  void workerWithASlowDiskIsNotDroppedByAMoveThatHasAnotherReason(Change change) {
+    workers = 8;
+    changeRound = 16;
+    rounds = 60;
+    partitions = 80;
+    slowDiskFrom = 1;
+    Ending ending = run(Work.NAMES, change);
+
+    List<String> kinds = ending.events().stream().map(Event::kind).toList();
+    assertThat(kinds).containsSubsequence("slow_machine", "moved").doesNotContain("fault");
+    assertThat(ranTasks).as("its rows and names are made again").isFalse();
   }
 
   @Test
@@ -392,6 +409,11 @@ class MovesTest {
             stage -> {
               cluster = stage.cluster();
               cluster.world().keepKernelsSteady();
+              stage
+                  .submission()
+                  .onRound(
+                      slowDiskFrom,
+                      () -> cluster.workers().get(3).disk().health().setSlowness(4000));
               stage
                   .submission()
                   .onRound(

@@ -109,6 +109,10 @@ public final class HealthLedger {
     boolean outlier;
     boolean withinMargin;
     long outlierTick;
+
+    /** When the evidence against it last began to add up from nothing. */
+    long firstOutlierTick;
+
     long confirmedTick;
 
     /** Like the outlier seconds, for the samples in which the processor lagged. */
@@ -317,6 +321,19 @@ public final class HealthLedger {
         .toList();
   }
 
+  /** For how long an outlier has been one, with only short breaks. */
+  long ticksAsOutlier(Member worker) {
+    return now() - machine(worker).firstOutlierTick;
+  }
+
+  /** Its silence is no sign of health, so this is 0 while its last sample was an outlier. */
+  long ticksSinceOutlier(Member worker) {
+    return find(worker)
+        .filter(each -> !each.outlier)
+        .map(each -> now() - each.outlierTick)
+        .orElse(0L);
+  }
+
   /** For how much of its latest sample work waited for an outlier. */
   double busy(Finding outlier) {
     return machine(outlier.worker).sample.busy(outlier.resource);
@@ -469,6 +486,9 @@ public final class HealthLedger {
   private void weigh(Machine machine, Resource resource, boolean outlier, double median) {
     int index = resource.ordinal();
     double seconds = SAMPLE_SECONDS * Math.max(Sample.MIN_BUSY, machine.sample.busy(resource));
+    if (outlier && Arrays.stream(machine.outlierSeconds).allMatch(each -> each == 0)) {
+      machine.firstOutlierTick = now();
+    }
     double sum = machine.outlierSeconds[index] + (outlier ? seconds : -seconds);
     machine.outlierSeconds[index] = Math.clamp(sum, 0, 2 * AVOIDED_SECONDS);
     if (!outlier) {

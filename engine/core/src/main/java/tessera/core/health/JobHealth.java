@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tessera.core.health.HealthLedger.Finding;
 import tessera.core.health.Judge.Action;
@@ -35,6 +36,12 @@ public final class JobHealth {
 
   /** Waiting for less than this part of the time is forgiven, since healthy machines cause some. */
   private static final double TOLERATED_SHARE = 0.1;
+
+  /** A suspect that has been no outlier for this long is taken to have got well by itself. */
+  private static final int SPELL_GAP_TICKS = 5 * Ticks.PER_SECOND;
+
+  /** Machines that are slow in turn must not excuse each other without end. */
+  private static final double MAX_EXCUSED_SECONDS = 20;
 
   /** Room is left for buffers, for reloading, and for partitions that do not divide evenly. */
   private static final double MAX_MEMORY_SHARE = 0.7;
@@ -61,6 +68,15 @@ public final class JobHealth {
    * @param awaited whether the open step is waiting for a worker and few others
    */
   public record Activity(boolean firstLoad, boolean active, Predicate<Member> awaited) {}
+
+  /** The members that would stay: how idle they are, and whether the open step awaits one. */
+  private record Others(double idleShare, boolean awaited) {
+    static final Others NONE = new Others(1, false);
+
+    Others and(Others more) {
+      return new Others(Math.min(idleShare, more.idleShare), awaited || more.awaited);
+    }
+  }
 
   /** How a job has failed on a machine. */
   public enum Evidence {
@@ -145,9 +161,12 @@ public final class JobHealth {
    */
   public double charge(List<Member> members, Activity activity) {
     chargePauses(members, activity);
+    List<Finding> outliers = activity.active ? ledger.outliers(members) : List.of();
+    Others others = outliers.isEmpty() ? Others.NONE : othersThan(outliers, members, activity);
     double worst = 0;
-    for (Finding outlier : activity.active ? ledger.outliers(members) : List.<Finding>of()) {
-      double share = waitingShare(outlier, members, activity);
+    for (Finding outlier : outliers) {
+      double share =
+          waitingShare(outlier, withLater(others, outlier, outliers, activity), activity);
       Suspect tick = new Suspect(outlier, TICK_SECONDS, share * TICK_SECONDS);
       suspects.merge(
           outlier.worker(), tick, (old, _) -> tick.plus(old.slowSeconds(), old.waitedSeconds()));
@@ -189,19 +208,54 @@ public final class JobHealth {
     return pausing.stream().filter(each -> !kept.contains(each)).toList();
   }
 
-  private double waitingShare(Finding outlier, List<Member> members, Activity activity) {
-    if (activity.awaited.test(outlier.worker())) {
+  /**
+   * Without some outliers a batch job would go at the pace of the busiest of the rest. Among
+   * hundreds some always are outliers and most are idle, though the next in line is hardly sooner.
+   * A serving job's calls each wait for other workers, so it goes by the median.
+   */
+  private Others othersThan(List<Finding> outliers, List<Member> members, Activity activity) {
+    if (serves) {
+      return new Others(HealthLedger.median(members, this::idleShareOf), false);
+    }
+    Set<Member> slow = outliers.stream().map(Finding::worker).collect(Collectors.toSet());
+    return with(Others.NONE, members.stream().filter(each -> !slow.contains(each)), activity);
+  }
+
+  /**
+   * Outliers that came much later than this one stand for those that will come after it has gone.
+   */
+  private Others withLater(
+      Others others, Finding outlier, List<Finding> outliers, Activity activity) {
+    long ticks = ledger.ticksAsOutlier(outlier.worker()) / 2 - Ticks.PER_SECOND;
+    return with(
+        others,
+        outliers.stream()
+            .map(Finding::worker)
+            .filter(each -> !serves && ledger.ticksAsOutlier(each) < ticks),
+        activity);
+  }
+
+  private Others with(Others others, Stream<Member> more, Activity activity) {
+    return more.map(each -> new Others(idleShareOf(each), activity.awaited.test(each)))
+        .reduce(others, Others::and);
+  }
+
+  private double waitingShare(Finding outlier, Others others, Activity activity) {
+    if (!others.awaited && activity.awaited.test(outlier.worker())) {
       return 1;
     }
-    // Storage goes around a slow disk, so the others are idle for another reason.
     double idle =
-        outlier.resource() == Resource.DISK ? 0 : HealthLedger.median(members, this::idleShareOf);
-    if (!serves && ledger.onlyLags(outlier)) {
-      // It is given less work, and holds nobody up if it is then idle as much as they are.
-      return Math.max(0, idle - idleShareOf(outlier.worker()));
-    }
+        switch (outlier.resource()) {
+          // It holds nobody up for as long as it is idle too.
+          case PROCESSOR ->
+              Math.max(0, others.idleShare - (serves ? 0 : idleShareOf(outlier.worker())));
+          // Storage goes around a slow disk, so the others are idle for another reason.
+          case DISK -> 0;
+          case LINK -> others.idleShare;
+        };
     // In a first load the others have work of their own, but every later step will wait.
-    return Math.max(idle, activity.firstLoad ? ledger.busy(outlier) : 0);
+    boolean foretells = activity.firstLoad && (serves || !ledger.onlyLags(outlier));
+    return Math.max(idle, foretells ? ledger.busy(outlier) : 0);
   }
 
   /**
@@ -260,11 +314,15 @@ public final class JobHealth {
    * @param available the workers that the next epoch could have
    */
   public Action decide(List<Member> available, Judge.Costs costs) {
-    if (suspects.values().stream().allMatch(each -> Judge.decide(each, costs) == Action.STAY)) {
+    double excused = excusedSeconds();
+    Map<Member, Suspect> present = new LinkedHashMap<>(suspects);
+    present.keySet().removeIf(this::hasGotWell);
+    present.replaceAll((_, each) -> each.less(excused));
+    if (present.values().stream().allMatch(each -> Judge.decide(each, costs) == Action.STAY)) {
       return Action.STAY;
     }
     // If the job moves anyway, it costs little more to leave out the others that it waited for.
-    suspects.values().stream()
+    present.values().stream()
         .filter(each -> each.waitedSeconds() >= Judge.LEAST_MOVE_SECONDS)
         .forEach(each -> ledger.nameSlow(each.finding()));
     // Each new epoch loads the machines and may make another look slow, so removals back off.
@@ -272,8 +330,8 @@ public final class JobHealth {
     Judge.Costs raised = costs.plus(abandonedSeconds + (recent < 2 ? 0 : 1 << Math.min(recent, 6)));
     double ageSeconds = (ledger.now() - begunTick) * TICK_SECONDS;
     return spared(available, 1).stream()
-        .filter(suspects::containsKey)
-        .map(worker -> Objects.requireNonNull(suspects.get(worker)))
+        .filter(present::containsKey)
+        .map(worker -> Objects.requireNonNull(present.get(worker)))
         .map(
             each ->
                 slowAtStart.contains(each.finding().worker())
@@ -281,6 +339,23 @@ public final class JobHealth {
                     : Judge.decide(each, raised))
         .max(Comparator.naturalOrder())
         .orElse(Action.STAY);
+  }
+
+  /**
+   * Shared hosts take a machine's processor for a while, and then another's. So waiting counts only
+   * beyond what machines have lately caused that then got well. See
+   * journal/decisions/slow-machines-among-hundreds.md.
+   */
+  private double excusedSeconds() {
+    return suspects.values().stream()
+        .filter(each -> hasGotWell(each.finding().worker()))
+        .mapToDouble(each -> Math.min(2 * each.waitedSeconds(), MAX_EXCUSED_SECONDS))
+        .max()
+        .orElse(0);
+  }
+
+  private boolean hasGotWell(Member suspect) {
+    return !serves && ledger.ticksSinceOutlier(suspect) >= SPELL_GAP_TICKS;
   }
 
   /**

@@ -16,7 +16,7 @@ import tessera.protocol.Member;
  */
 public final class Judge {
   /** Whatever the size of the job, a new epoch costs about this much. */
-  static final double LEAST_MOVE_SECONDS = 1.5;
+  public static final double LEAST_MOVE_SECONDS = 1.5;
 
   /** What it costs to notice that a worker is dead, and to go on without it. */
   private static final double LEAST_DEATH_SECONDS =
@@ -53,18 +53,45 @@ public final class Judge {
     Suspect plus(double slow, double waited) {
       return new Suspect(finding, slowSeconds + slow, waitedSeconds + waited);
     }
+
+    /** Without so much of the waiting, and the time in which that came about. */
+    Suspect less(double waited) {
+      double kept = Math.max(0, 1 - waited / waitedSeconds);
+      return new Suspect(finding, kept * slowSeconds, kept * waitedSeconds);
+    }
   }
 
   /**
    * What a job would pay to do without a member.
    *
    * @param reloadSeconds to set up the next epoch
+   * @param remakeSeconds the same if the member hands nothing over, and its input is made again
    * @param unsavedSeconds since the last checkpoint, which a rollback would repeat
    * @param writingOutput whether a pass is running, which a move would have to wait for
+   * @param remainingSeconds for how long rounds will go on at the present pace; infinite if unknown
+   * @param resumingSeconds what the next epoch's first rounds would take longer, at that pace
    */
-  public record Costs(double reloadSeconds, double unsavedSeconds, boolean writingOutput) {
+  public record Costs(
+      double reloadSeconds,
+      double remakeSeconds,
+      double unsavedSeconds,
+      boolean writingOutput,
+      double remainingSeconds,
+      double resumingSeconds) {
+    /** For a job with no known end, whose members have nothing to hand over. */
+    public Costs(double reloadSeconds, double unsavedSeconds, boolean writingOutput) {
+      this(
+          reloadSeconds, reloadSeconds, unsavedSeconds, writingOutput, Double.POSITIVE_INFINITY, 0);
+    }
+
     Costs plus(double seconds) {
-      return new Costs(reloadSeconds + seconds, unsavedSeconds, writingOutput);
+      return new Costs(
+          reloadSeconds + seconds,
+          remakeSeconds + seconds,
+          unsavedSeconds,
+          writingOutput,
+          remainingSeconds,
+          resumingSeconds);
     }
   }
 
@@ -83,7 +110,17 @@ public final class Judge {
 
   static Action decide(Suspect suspect, Costs costs) {
     double excess = suspect.waitedSeconds - LEAST_MOVE_SECONDS - costs.reloadSeconds;
-    if (excess < 0) {
+    // A change must be paid for both by the waiting so far, and by that which is still to come.
+    double toCome =
+        suspect.slowSeconds <= costs.remainingSeconds
+            ? 1
+            : costs.remainingSeconds / suspect.slowSeconds;
+    double paceWithout =
+        Math.max(0, 1 - suspect.waitedSeconds / Math.max(1e-9, suspect.slowSeconds));
+    double spare =
+        toCome * suspect.waitedSeconds - LEAST_MOVE_SECONDS - paceWithout * costs.resumingSeconds;
+    boolean worthRemaking = spare >= costs.remakeSeconds;
+    if (!worthRemaking && !(spare >= costs.reloadSeconds && canHandOver(suspect.finding))) {
       return Action.STAY;
     }
     // What the job did at the slow member's pace is quick to repeat.
@@ -98,7 +135,12 @@ public final class Judge {
     } else {
       patience = Math.max(SAVING_SECONDS, lostSeconds);
     }
-    return excess >= patience ? Action.ROLL_BACK : Action.MOVE;
+    return excess >= patience && worthRemaking ? Action.ROLL_BACK : Action.MOVE;
+  }
+
+  /** Whether a slow member can send what it holds while the job goes on. */
+  public static boolean canHandOver(Finding finding) {
+    return finding.resource() != Resource.LINK;
   }
 
   /**

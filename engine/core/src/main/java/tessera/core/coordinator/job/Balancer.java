@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
@@ -55,6 +56,9 @@ final class Balancer {
   /** The same on a wide cluster, where each of its dozen steps takes a while. */
   private static final double EPOCH_SECONDS_PER_WORKER = 0.02;
 
+  /** What a graph's first rounds in an epoch take longer, in rounds. They send whole values. */
+  static final double RESUMING_ROUNDS = 2;
+
   /** The least that taking up a partition adds to the pause, in rounds over it. */
   private static final double ADOPTION_ROUNDS = 2;
 
@@ -82,11 +86,18 @@ final class Balancer {
    * @param preparing how long that takes, beside the rounds
    * @param delay by how much it holds those up
    * @param pause for how long no round runs
+   * @param resuming by how much the first rounds after that are slower
    */
   private record Forecast(
-      int[] owners, double gain, double likelyGain, double preparing, double delay, double pause) {
+      int[] owners,
+      double gain,
+      double likelyGain,
+      double preparing,
+      double delay,
+      double pause,
+      double resuming) {
     double cost() {
-      return delay + pause;
+      return delay + pause + resuming;
     }
   }
 
@@ -169,6 +180,16 @@ final class Balancer {
         new Owners(workers, best.owners, metadata.owners.get().orElseThrow().mostWorkers()));
   }
 
+  /** How many rounds have yet to reach their barriers, if the program has said so. */
+  OptionalLong roundsLeft() {
+    return roundsLeft == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(roundsLeft);
+  }
+
+  /** What an epoch of so many workers takes to set up, even if they have all that they need. */
+  static double epochSeconds(int workers) {
+    return Math.max(EPOCH_SECONDS, EPOCH_SECONDS_PER_WORKER * workers);
+  }
+
   /** The members prepare for these owners from now on, or for none. */
   void preparing(Optional<Owners> aim) {
     times.fixPaces(aim.stream().flatMap(each -> gainers(each).stream()).toList());
@@ -181,11 +202,14 @@ final class Balancer {
   Verdict verdictOn(Owners aim, boolean stillPreparing, double checkpointSeconds) {
     disturbedWindow = stillPreparing ? times.count() + 1 : disturbedWindow;
     if (times.windows().isEmpty()) {
-      return roundsLeft > 0 ? Verdict.PAYS : Verdict.WILL_NOT_PAY;
+      // A worker that was late in the load may be no later than others in the rounds.
+      Verdict hoped = times.hasMeasured() ? Verdict.PAYS : Verdict.NOT_YET_KNOWN;
+      return roundsLeft > 0 ? hoped : Verdict.WILL_NOT_PAY;
     }
     Forecast now = forecast(Assignment.survivingOwners(aim, members), members, checkpointSeconds);
     double round = roundTime(ownersAmong(members), members);
-    if (now.gain >= LEAST_GAIN / 2 * round && stretched(now.gain) * roundsLeft > now.pause) {
+    if (now.gain >= LEAST_GAIN / 2 * round
+        && stretched(now.gain) * roundsLeft > now.pause + now.resuming) {
       return Verdict.PAYS;
     }
     return round * roundsLeft <= now.pause || times.count() >= disturbedWindow + RoundTimes.WINDOWS
@@ -311,15 +335,17 @@ final class Balancer {
     }
     // Newcomers join by an epoch of their own, before they can prepare.
     int epochs = laidOut && workers.size() > members.size() ? 2 : 1;
-    double epoch = Math.max(EPOCH_SECONDS, EPOCH_SECONDS_PER_WORKER * workers.size());
-    double pause = epochs * (epoch + checkpointSeconds) + adopting;
+    double pause = epochs * (epochSeconds(workers.size()) + checkpointSeconds) + adopting;
+    double resuming =
+        laidOut && !metadata.job().serves() ? epochs * RESUMING_ROUNDS * model.roundTime(after) : 0;
     return new Forecast(
         after,
         gain,
         round - model.roundTime(after),
         preparing,
         delay,
-        metadata.job().serves() ? SERVING_PAUSE_WEIGHT * pause : pause);
+        metadata.job().serves() ? SERVING_PAUSE_WEIGHT * pause : pause,
+        resuming);
   }
 
   /**

@@ -4,13 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tessera.api.Violation;
 import tessera.core.health.FailureDetector;
+import tessera.core.health.Judge;
 import tessera.core.rpc.Peers;
 import tessera.core.rpc.Streams;
 import tessera.core.shuffle.CommandTree;
@@ -58,6 +61,7 @@ final class Barrier {
   private List<Member> otherHolders = List.of();
   private @Nullable Consumer<Report> open;
   private Consumer<EpochMessage.Measured> onMeasured = _ -> {};
+  private EpochMessage.@Nullable Prepare unsentPrepare;
   private int preparations;
   private boolean preparing;
   private boolean wholly;
@@ -121,14 +125,19 @@ final class Barrier {
   }
 
   /**
-   * Has the members make ready for a move, beside the steps, if all have joined. They give up any
+   * Has the members make ready for a move, beside the steps, once all have joined. They give up any
    * earlier one. The arguments are those of {@link EpochMessage.Prepare}.
    */
   void prepare(int[] nextOwners, int[] leaving, boolean loaded) {
-    if (step > 0) {
-      preparing = true;
-      streams.send(
-          CommandTree.ROOT, new EpochMessage.Prepare(++preparations, nextOwners, leaving, loaded));
+    preparing = true;
+    unsentPrepare = new EpochMessage.Prepare(++preparations, nextOwners, leaving, loaded);
+    sendPrepareOnceJoined();
+  }
+
+  private void sendPrepareOnceJoined() {
+    if (step > 0 && unsentPrepare != null) {
+      streams.send(CommandTree.ROOT, unsentPrepare);
+      unsentPrepare = null;
     }
   }
 
@@ -187,6 +196,18 @@ final class Barrier {
     return causes.isEmpty() ? waiting : causes;
   }
 
+  /** The members that the open step is {@link #waitingFor}, if most others have finished it. */
+  Set<Member> stragglers() {
+    Set<String> awaited =
+        waitingFor().stream().map(Status.Waiting::worker).collect(Collectors.toSet());
+    int members = plan.members().size();
+    return members - awaited.size() < Judge.fewestKept(members)
+        ? Set.of()
+        : plan.members().stream()
+            .filter(each -> awaited.contains(each.name()))
+            .collect(Collectors.toSet());
+  }
+
   /** How far the open step has come, on average over the workers. */
   Optional<Status.OpenStep> openStep(String place) {
     if (open == null) {
@@ -227,6 +248,7 @@ final class Barrier {
     open = done;
     startedNanos = scope.nowNanos();
     streams.send(CommandTree.ROOT, commandOfStep.apply(step));
+    sendPrepareOnceJoined();
   }
 
   private void receive(EpochMessage message) {

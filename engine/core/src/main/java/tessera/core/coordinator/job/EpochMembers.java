@@ -125,21 +125,22 @@ final class EpochMembers {
         executors
             .acquire(usable, health.choose(usable, least()))
             .filter(some -> room.mayFit(health.choose(some, least()), clock.now()));
-    List<Member> planned = aimed.orElseGet(this::holdersOfLoad);
+    List<Member> planned =
+        aim.filter(_ -> moving)
+            .map(JobMetadata.Owners::members)
+            .orElseGet(() -> holdersOfLoad(moving));
     ready.ifPresent(some -> record(health.begin(some, least(), planned), moving));
     return ready.isPresent();
   }
 
   /**
-   * A first load would have to make again all that a member holds. So one that is named slow stays
-   * until the waiting for it ends an epoch.
+   * A first load would have to make again all that a member holds, and so would a move without a
+   * store. So one that is named slow stays until the waiting for it ends an epoch.
    */
-  private List<Member> holdersOfLoad() {
-    return metadata
-        .owners
-        .get()
-        .filter(_ -> metadata.inputs.get().isEmpty() && !leavesSlowOut)
-        .stream()
+  private List<Member> holdersOfLoad(boolean moving) {
+    boolean needed =
+        metadata.inputs.get().isEmpty() || (moving && Preparation.holdsOnlyInput(metadata));
+    return metadata.owners.get().filter(_ -> needed && !leavesSlowOut).stream()
         .flatMap(last -> last.members().stream())
         .filter(each -> health.exclusionOf(each).isEmpty())
         .toList();

@@ -29,6 +29,7 @@ final class Experience {
   private long preparableTicks;
   private long unpreparableTicks;
   private double loadTicks;
+  private double lastSetUpPrice;
   private int losses;
 
   /** How many epochs deaths have ended. */
@@ -66,6 +67,16 @@ final class Experience {
   /** About how long it would take to make again what one member has of the first load. */
   double reloadTicks() {
     return loadTicks / RELOADS_PER_LOAD;
+  }
+
+  /** An epoch is set up, and expects the next to take so many ticks. */
+  void setUpCosts(double ticks) {
+    lastSetUpPrice = ticks;
+  }
+
+  /** In ticks, or 0. */
+  double lastSetUpPrice() {
+    return lastSetUpPrice;
   }
 
   /** Whether a first load is at work that a next owner can do beside other steps. */

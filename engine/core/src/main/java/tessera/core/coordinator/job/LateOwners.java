@@ -5,12 +5,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 import tessera.core.health.HealthLedger;
-import tessera.core.health.Judge;
 import tessera.core.task.Ticks;
 import tessera.protocol.Member;
-import tessera.protocol.Status;
 
 /**
  * Finds the workers that have become slow since a first load gave them their shares. Only an owner
@@ -39,11 +36,9 @@ final class LateOwners {
   /** At each tick while owners work. Returns the workers to relieve, and how slow each is. */
   Map<Member, Double> tick() {
     List<Member> members = barrier.plan.members();
-    Set<String> awaited =
-        barrier.waitingFor().stream().map(Status.Waiting::worker).collect(Collectors.toSet());
+    Set<Member> awaited = barrier.stragglers();
     int done = members.size() - awaited.size();
-    waitedTicks =
-        !awaited.isEmpty() && done >= Judge.fewestKept(members.size()) ? waitedTicks + 1 : 0;
+    waitedTicks = awaited.isEmpty() ? 0 : waitedTicks + 1;
     Map<Member, Double> late = new LinkedHashMap<>();
     if (waitedTicks >= PATIENCE_TICKS) {
       ToDoubleFunction<Member> slowness = ledger.processorSlowness(members);
@@ -51,7 +46,7 @@ final class LateOwners {
       for (int rank = 0; rank < members.size(); rank++) {
         Member each = members.get(rank);
         if (partitions[rank] > 0
-            && awaited.contains(each.name())
+            && awaited.contains(each)
             && slowness.applyAsDouble(each) * done >= MARGIN * members.size()) {
           late.put(each, slowness.applyAsDouble(each));
         }

@@ -1,8 +1,11 @@
 package tessera.core.coordinator.job;
 
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -66,6 +69,7 @@ final class Preparation {
   private boolean lacksSpares;
   private boolean copiesResults;
   private boolean failed;
+  private long giversAwaitedTicks;
   private @Nullable Plan plan;
 
   /** The recorded checkpoint when members were last seen to be at work. */
@@ -91,6 +95,15 @@ final class Preparation {
   static boolean hasInputToFetch(JobMetadata metadata) {
     return !metadata.job().serves()
         && metadata.inputs.get().filter(inputs -> inputs.loaded().isEmpty()).isEmpty();
+  }
+
+  static boolean isInputStored(JobMetadata metadata) {
+    return !metadata.spec().store().isEmpty() && metadata.inputs.get().isPresent();
+  }
+
+  /** Whether what a member has loaded must be made again if it goes without handing that over. */
+  static boolean holdsOnlyInput(JobMetadata metadata) {
+    return hasInputToFetch(metadata) && !isInputStored(metadata);
   }
 
   void tick() {
@@ -146,6 +159,13 @@ final class Preparation {
     }
   }
 
+  /** The judge no longer wants anyone left out. Members that must go still do. */
+  void keepSlowMembers() {
+    if (loaded && plan instanceof ToLose losing && !losing.required) {
+      callOff();
+    }
+  }
+
   /** All wait while a set-up does, so it waits no longer than making the partitions again takes. */
   private long ticksOfReloading() {
     return Math.clamp((long) next.experience.reloadTicks(), 2 * Ticks.PER_SECOND, LEAVING_TICKS);
@@ -166,6 +186,7 @@ final class Preparation {
   /** For other owners among the same members. */
   void toBalance(String cause, Owners owners) {
     plan = new ToBalance(cause);
+    giversAwaitedTicks = 0;
     prepare(owners, List.of());
   }
 
@@ -221,7 +242,7 @@ final class Preparation {
         loaded
             ? balancer.verdictOn(
                 aim, barrier.isPreparing(), checkpoints.state.lastTookNanos() / 1e9)
-            : next.experience.isPreparable()
+            : next.experience.isPreparable() && hasWaitedForGivers(aim)
                 ? Balancer.Verdict.PAYS
                 : Balancer.Verdict.NOT_YET_KNOWN;
     if (failed || verdict == Balancer.Verdict.WILL_NOT_PAY) {
@@ -236,6 +257,20 @@ final class Preparation {
     }
     balancer.adopting(aim);
     return true;
+  }
+
+  /**
+   * At each tick of a load: whether it has waited for as long as a new epoch takes, and for nobody
+   * but those that are to own nothing.
+   */
+  private boolean hasWaitedForGivers(Owners aim) {
+    Set<Member> owning =
+        Arrays.stream(aim.owners()).mapToObj(aim.members()::get).collect(Collectors.toSet());
+    Set<Member> awaited = barrier.stragglers();
+    boolean onlyGivers = !awaited.isEmpty() && Collections.disjoint(awaited, owning);
+    giversAwaitedTicks += onlyGivers ? 1 : 0;
+    return onlyGivers
+        && giversAwaitedTicks >= Balancer.epochSeconds(members.size()) * Ticks.PER_SECOND;
   }
 
   /** Rounds also go on while an earlier checkpoint is in flight, since the move needs its own. */

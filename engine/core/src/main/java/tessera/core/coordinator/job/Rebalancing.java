@@ -1,12 +1,16 @@
 package tessera.core.coordinator.job;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.driver.DriverEpoch;
 import tessera.core.health.HealthLedger;
@@ -22,7 +26,6 @@ import tessera.protocol.Activity;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
-import tessera.protocol.Status;
 
 /**
  * The protocol of a move. It tells an {@link Epoch} when to end by choice: members are leaving or
@@ -41,6 +44,8 @@ import tessera.protocol.Status;
  * owner in each epoch, and a fault at any point is an ordinary one.
  */
 final class Rebalancing {
+  private static final Logger LOG = LoggerFactory.getLogger(Rebalancing.class);
+
   /** A move that cannot get its checkpoint gives up, so that a full disk does not stop rounds. */
   private static final int MOVE_PATIENCE_TICKS = 20 * Ticks.PER_SECOND;
 
@@ -83,6 +88,8 @@ final class Rebalancing {
 
   private boolean inPass;
 
+  private long lastRoundTicks;
+
   /** Whether the program has run the rounds that it expects. */
   private boolean roundsAreOver;
 
@@ -122,6 +129,7 @@ final class Rebalancing {
   void restored() {
     restored = true;
     savedTick = now;
+    next.experience.setUpCosts(costs().reloadSeconds() * Ticks.PER_SECOND);
     balancer.times.begin();
     preparation.loaded(mayCheckpoint);
   }
@@ -145,11 +153,13 @@ final class Rebalancing {
   void reached(long round, DriverEpoch.Results results) {
     balancer.reached(round, results.expectedRounds());
     roundsAreOver = results.last();
+    lastRoundTicks = now - roundTick;
   }
 
   /** A round or a pass begins. */
   void beginning(boolean pass) {
     roundTick = now;
+
     inPass = pass;
   }
 
@@ -180,8 +190,10 @@ final class Rebalancing {
       double lost =
           health.charge(
               members,
-              new JobHealth.Activity(metadata.inputs.get().isEmpty(), active, this::holdsUpStep));
+              new JobHealth.Activity(
+                  metadata.inputs.get().isEmpty(), active, barrier.stragglers()::contains));
       setUpTicks += restored ? 0 : 1 - lost;
+
       next.experience.loaded(metadata.inputs.get().isEmpty() ? 1 - lost : 0);
     } else {
       health.chargeInFull(move.slow);
@@ -214,6 +226,8 @@ final class Rebalancing {
       return Optional.empty();
     }
     if (!restored || moveIfSaved(goesOn).isPresent() || (saveStuck && mayMoveUnsaved(move))) {
+      // A move within a longer interruption has no event.
+      LOG.info("the epoch ends by choice: {}", move.cause);
       return Optional.of(new Epoch.Move(move.cause));
     }
     if (decision == Action.ROLL_BACK
@@ -314,13 +328,6 @@ final class Rebalancing {
     return metadata.isIrreplaceable() && checkpoints.dataset.hasLostFiles();
   }
 
-  /** Whether a worker is one of few that have not finished the open step. */
-  private boolean holdsUpStep(Member worker) {
-    List<String> awaited = barrier.waitingFor().stream().map(Status.Waiting::worker).toList();
-    return awaited.contains(worker.name())
-        && members.size() - awaited.size() >= Judge.fewestKept(members.size());
-  }
-
   /**
    * The open round does not count as unsaved: it may be stuck, and a pass keeps its finished parts.
    */
@@ -331,8 +338,82 @@ final class Rebalancing {
       reloadTicks = Math.max(reloadTicks, next.experience.reloadTicks());
     }
     long unsavedTicks = Math.max(0, roundTick - savedTick);
+    if (!metadata.job().serves()) {
+      double epochSeconds = Balancer.epochSeconds(members.size()) - Judge.LEAST_MOVE_SECONDS;
+      reloadTicks = Math.max(reloadTicks, epochSeconds * Ticks.PER_SECOND);
+
+      // A set-up that has only just begun would seem to cost nothing.
+      reloadTicks =
+          restored ? reloadTicks : Math.max(reloadTicks, next.experience.lastSetUpPrice());
+    }
+    // This epoch's set-up may have followed a prepared move, and says nothing of that.
+    double remakeTicks =
+        Math.max(
+            reloadTicks, Preparation.holdsOnlyInput(metadata) ? next.experience.reloadTicks() : 0);
+    // A set-up waits only briefly for a hand-over.
     return new Judge.Costs(
-        reloadTicks / Ticks.PER_SECOND, (double) unsavedTicks / Ticks.PER_SECOND, inPass);
+        (restored ? reloadTicks : remakeTicks) / Ticks.PER_SECOND,
+        remakeTicks / Ticks.PER_SECOND,
+        (double) unsavedTicks / Ticks.PER_SECOND,
+        inPass,
+        remainingSeconds(),
+        resumingSeconds());
+  }
+
+  private double resumingSeconds() {
+    return inPass || !restored || metadata.job().serves() || !next.experience.laysOut()
+        ? 0
+        : Balancer.RESUMING_ROUNDS * lastRoundTicks / Ticks.PER_SECOND;
+  }
+
+  /**
+   * Of the rounds after the open one. If that is overdue, it is expected to be so for as long
+   * again. Others write a slow member's part of the output.
+   */
+  private double remainingSeconds() {
+    OptionalLong left = balancer.roundsLeft();
+    if (inPass || !restored || left.isEmpty()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    long openTicks = barrier.isOpen() ? now - roundTick : 0;
+    double laterTicks =
+        Math.max(0, left.getAsLong() - 1) * (Math.max(lastRoundTicks, openTicks) + 1.0);
+    return (laterTicks + Math.max(0, openTicks - lastRoundTicks)) / Ticks.PER_SECOND;
+  }
+
+  /**
+   * A recovery that loads no input is soon begun again, so it need not go on waiting for members
+   * that are named slow. One that does would be, without end, since some always are among hundreds.
+   */
+  private boolean awaitsOnlySlowMembers(List<Member> available) {
+    if (restored || loadsAll || Preparation.hasInputToFetch(metadata)) {
+      return false;
+    }
+    Set<Member> awaited = barrier.stragglers();
+    return !awaited.isEmpty() && slowMembers(available).containsAll(awaited);
+  }
+
+  /**
+   * Whether the others can soon have a slow member's input. If not, it stays until the judge has
+   * seen the job wait for it.
+   */
+  private boolean isCheapToLose(Member slow) {
+    return !Preparation.holdsOnlyInput(metadata)
+        || ledger.findingOn(slow).stream().allMatch(it -> it.resource() == Resource.PROCESSOR);
+  }
+
+  /** Slow members go with those that must, if that is cheap, and then hand over as they do. */
+  private void prepareToLose(List<Member> unwanted, List<Member> available, int least) {
+    List<Member> slow = slowMembers(available);
+    Set<Member> kept = new HashSet<>(health.choose(available, least));
+    slow.stream().filter(each -> !isCheapToLose(each)).forEach(kept::add);
+    List<Member> leaving =
+        members.stream()
+            .filter(
+                each -> unwanted.contains(each) || (slow.contains(each) && !kept.contains(each)))
+            .toList();
+    preparation.toLose(
+        whyUnwanted(unwanted), leaving, available.stream().filter(kept::contains).toList(), true);
   }
 
   private Optional<PendingMove> reasonToMove(Action decision, List<Member> available) {
@@ -342,15 +423,15 @@ final class Rebalancing {
     }
     // A move costs a serving job nothing while it has no calls, and spares its next callers.
     boolean free = metadata.job().serves() && restored && idleTicks >= Ticks.PER_SECOND;
-    // A recovery keeps what it has loaded, so it need not go on waiting for one that is named slow.
-    boolean heldUp =
-        !restored && !loadsAll && slowMembers(available).stream().anyMatch(this::holdsUpStep);
-    if (free || heldUp || (decision != Action.STAY && (mayCheckpoint || !restored))) {
+    if (free
+        || awaitsOnlySlowMembers(available)
+        || (decision != Action.STAY && (mayCheckpoint || !restored))) {
       List<Member> slow = slowMembers(available);
       if (!slow.isEmpty()) {
         return leaveOut(slow, decision, health.choose(available, least));
       }
     }
+    preparation.keepSlowMembers();
     List<Member> pausing =
         mayCheckpoint || !restored ? health.excludePausing(available, least, costs()) : List.of();
     List<Member> unwanted = members.stream().filter(ledger::isLeaving).toList();
@@ -360,7 +441,7 @@ final class Rebalancing {
     if (pausing.stream().anyMatch(members::contains)) {
       return atOnce(Epoch.names(pausing) + " kept pausing", List.of());
     } else if (!unwanted.isEmpty()) {
-      preparation.toLose(whyUnwanted(unwanted), unwanted, health.choose(available, least), true);
+      prepareToLose(unwanted, available, least);
     } else if (preparation.cause().isEmpty()) {
       return restored
           ? betterOwners(health.chooseAgain(available, least))
@@ -389,17 +470,14 @@ final class Rebalancing {
   }
 
   /**
-   * Partitions come sooner from a slow processor than they could be made again, and sooner from the
-   * store than from a slow disk or link.
+   * The move is prepared, unless the input could come only through a slow link, or the judge has
+   * waited for as long as making it again takes.
    */
   private Optional<PendingMove> leaveOut(List<Member> slow, Action decision, List<Member> chosen) {
-    boolean ofProcessors =
-        slow.stream()
-            .flatMap(each -> ledger.findingOn(each).stream())
-            .allMatch(finding -> finding.resource() == Resource.PROCESSOR);
-    boolean stored = !metadata.spec().store().isEmpty() && metadata.inputs.get().isPresent();
+    boolean handsOver =
+        slow.stream().flatMap(each -> ledger.findingOn(each).stream()).allMatch(Judge::canHandOver);
     // A set-up does not lay out ahead, and the next can read the store as well as this one.
-    boolean prepares = stored ? restored : ofProcessors;
+    boolean prepares = Preparation.isInputStored(metadata) ? restored : handsOver;
     if (decision == Action.ROLL_BACK || !prepares || !Preparation.hasInputToFetch(metadata)) {
       next.leaveSlowOut();
       return atOnce(areSlow(slow), slow);

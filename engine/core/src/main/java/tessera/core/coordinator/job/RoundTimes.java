@@ -85,6 +85,7 @@ final class RoundTimes {
   private boolean spoilt;
 
   private long count;
+  private boolean hasMeasured;
 
   RoundTimes(JobMetadata metadata, Barrier barrier, Speeds speeds) {
     this.metadata = metadata;
@@ -113,6 +114,7 @@ final class RoundTimes {
           times -> {
             measuring = false;
             if (counts) {
+              hasMeasured = true;
               add(window, times);
             }
           });
@@ -122,6 +124,11 @@ final class RoundTimes {
   /** The latest, oldest first. */
   List<Window> windows() {
     return List.copyOf(windows);
+  }
+
+  /** Whether any rounds have been timed. They make no window if nobody owns several partitions. */
+  boolean hasMeasured() {
+    return hasMeasured;
   }
 
   /** How many windows there have been. */
