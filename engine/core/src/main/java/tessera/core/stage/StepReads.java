@@ -93,6 +93,11 @@ final class StepReads {
         thread);
   }
 
+  /** Those go with the epoch, so no task that reads them may outlive it. */
+  boolean hasPushedBlocks() {
+    return pushed.isPresent();
+  }
+
   LocalFile createTemporary() {
     return createTemporary(files, machine);
   }
@@ -125,7 +130,12 @@ final class StepReads {
       int local = blocks.size();
       BiFunction<BitSet, Runnable, List<Block>> alone =
           (some, allAsked) ->
-              fetch(transfer(thread).onAllAsked(allAsked), source, among(tasks, some), selection, into.get());
+              fetch(
+                  transfer(thread).onAllAsked(allAsked),
+                  source,
+                  among(tasks, some),
+                  selection,
+                  into.get());
       BitSet late = (BitSet) wanted.clone();
       if (selection instanceof Request.Keys keys) {
         late.and(ahead.leftOut(entry.part(), entry.task(), input));

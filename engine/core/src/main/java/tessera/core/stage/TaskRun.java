@@ -84,7 +84,9 @@ final class TaskRun implements TaskThread {
   /** Other pinned tasks may read the epoch's tables, or leave more than their results. */
   private boolean outlivesEpoch() {
     return !entry.pinned()
-        || (part.readsOnlyResults() && entry.origin() instanceof Backlog.Computed);
+        || (part.readsOnlyResults()
+            && entry.origin() instanceof Backlog.Computed
+            && !step.reads.hasPushedBlocks());
   }
 
   private void make() throws IOException {
