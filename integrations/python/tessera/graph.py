@@ -15,7 +15,7 @@ from typing import TYPE_CHECKING, AbstractSet, Any, Iterable, Iterator, List, Ma
 from . import _arrow, _staging, errors
 from ._transport import Transport, path_of
 from .job import Job
-from .published import PublishedTable
+from .published import PublishedTable, _key_text
 
 if TYPE_CHECKING:
     from .cluster import Cluster
@@ -143,6 +143,18 @@ class Graph:
     def export(self, columns: str | Sequence[str] | None = None, **options: Any) -> Graph:
         """Writes the ids and some columns, by default all, to ``output`` or the table ``publish``."""
         return self.run("graph-export", columns=None if columns is None else columns or "id", **options)
+
+    def get(self, id: int | str, links: int = 1000) -> dict | None:
+        """One vertex, or None: its ``id``, its ``columns`` by name, and the targets of its ``links``. It runs no job.
+
+        :param links: at most so many, up to 10,000. ``more_links`` says whether the vertex has more
+        """
+        answer = self._transport.read(path_of("graphs", self.name, "vertices", _key_text(id), links=links))
+        vertex = answer["vertex"]
+        if vertex is not None:
+            # JSON has no infinity or NaN, so those arrive as text.
+            vertex["columns"] = {name: float(value) if answer["types"][name] == "double" else value for name, value in vertex["columns"].items()}
+        return vertex
 
     def top(self, column: str, count: int = 10, columns: Sequence[str] = (), ascending: bool = False) -> Rows:
         """Any number of vertices with the greatest values in a column, with any further ``columns``. NaN comes last."""

@@ -62,6 +62,21 @@ class GraphTest(OnCluster):
         chain.drop()
         self.assertRaises(tessera.NotFound, chain.info)
 
+    def test_one_vertex_is_read_without_a_job(self):
+        Path("pages.tsv").write_text("http://a/?q=1&r=%2F\thttp://b/é #\nhttp://a/?q=1&r=%2F\thttp://c/\n")
+        pages = self.cluster.graph("pages").load("pages.tsv", ids="text").components(into="label").assign(far="inf")
+        command("cluster", "grant", "cluster", "--role=read", "--output=vertex-reader")
+        with tessera.Cluster("vertex-reader") as reader:
+            found = reader.graph("pages").get("http://a/?q=1&r=%2F")
+        columns = {"far": float("inf"), "label": "http://a/?q=1&r=%2F"}
+        self.assertEqual(found, {"id": "http://a/?q=1&r=%2F", "columns": columns, "links": ["http://b/é #", "http://c/"], "more_links": False})
+        self.assertEqual(pages.get("http://b/é #")["links"], [])
+        self.assertTrue(pages.get(found["id"], links=1)["more_links"])
+        self.assertIsNone(pages.get("http://d/"))
+        self.assertRaises(tessera.BadRequest, pages.get, "http://c/", links=10_001)
+        pages.drop()
+        self.assertRaises(tessera.NotFound, pages.get, "http://c/")
+
     def test_every_bundled_graph_job_is_a_method(self):
         Path("triangle").write_text("1 2\n2 3\n3 1\n")
         graph = self.cluster.graph("triangle").load("triangle").paths(source=1).cdlp().lcc().harmonic().kcore().leiden()

@@ -48,6 +48,11 @@ class KeptGraphsIT {
                   .out())
           .contains("\"name\":\"spam\",\"type\":\"double\"");
       assertThat(
+              Command.start(work, "graph", "get", "web", "5", "--cluster", "reader")
+                  .succeeds()
+                  .out())
+          .matches("id 5\npr \\S+\nspam 0.0\n-> 900000001\n");
+      assertThat(
               Command.start(work, "graph", "drop", "web", "--cluster", "reader").exitsWith(1).err())
           .contains("needs the role submit");
 

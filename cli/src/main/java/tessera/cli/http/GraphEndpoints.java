@@ -7,10 +7,14 @@ import java.util.TreeMap;
 import tessera.cli.command.Json;
 import tessera.cli.operate.GraphCommand;
 import tessera.client.Client;
+import tessera.graph.kept.VertexQuery;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Request;
 
-/** Listing and dropping kept graphs. All else that is done with them is a job. */
+/**
+ * Listing and dropping kept graphs, and reading one vertex. All else that is done with them is a
+ * job.
+ */
 final class GraphEndpoints {
   private GraphEndpoints() {}
 
@@ -26,6 +30,14 @@ final class GraphEndpoints {
                 () ->
                     new ApiException(
                         ApiException.Code.NOT_FOUND, KeptInfo.noSuchGraph(request.name()))));
+  }
+
+  static Json vertex(ApiRequest request) {
+    return GraphCommand.vertex(
+        request.leader(),
+        request.name(),
+        request.path().get(1),
+        request.number("links", VertexQuery.USUAL_LINKS));
   }
 
   /** It drops nothing that is newer than the given version, so that a repeat does no harm. */

@@ -71,6 +71,8 @@ record Router(
           new HttpRoute("GET", "/v1/graphs", READ, LIGHT, GraphEndpoints::list),
           new HttpRoute("GET", "/v1/graphs/*", READ, LIGHT, GraphEndpoints::describe),
           new HttpRoute(
+              "GET", "/v1/graphs/*/vertices/*", READ, HEAVY, GraphEndpoints::vertex, "links"),
+          new HttpRoute(
               "DELETE", "/v1/graphs/*", SUBMIT, LIGHT, GraphEndpoints::drop, "version", "columns"),
           new HttpRoute("GET", "/v1/tables", READ, LIGHT, PublishedTableEndpoints::list),
           new HttpRoute(

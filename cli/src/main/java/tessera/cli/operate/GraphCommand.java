@@ -1,10 +1,14 @@
 package tessera.cli.operate;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -18,19 +22,22 @@ import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Json;
 import tessera.cli.command.Numbers;
 import tessera.cli.run.RunCommand;
+import tessera.client.Client;
 import tessera.client.ProtocolClient;
+import tessera.graph.kept.VertexQuery;
 import tessera.protocol.KeptInfo;
 
 /** {@code tessera graph}. */
 @Command(
     name = "graph",
     description =
-        "Lists, exports and drops the graphs that a cluster keeps, and loads columns into them.",
+        "Lists, reads, exports and drops the graphs that a cluster keeps, and loads columns into them.",
     footer = {
       "%nExamples:",
       "  tessera run import --input links --keep web --cluster prod",
       "  tessera run pagerank --graph web --into pr --cluster prod",
       "  tessera graph load web --input spam.parquet --columns id,spam --cluster prod",
+      "  tessera graph get web https://example.com/ --cluster prod",
       "  tessera graph export web --columns pr,spam --output signals --cluster prod"
     })
 public final class GraphCommand {
@@ -40,6 +47,7 @@ public final class GraphCommand {
   public static CommandLine parser() {
     return new CommandLine(new GraphCommand())
         .addSubcommand(new ListGraphs())
+        .addSubcommand(new Get())
         .addSubcommand(new CommandLine(new Export()).setUnmatchedOptionsArePositionalParams(true))
         .addSubcommand(new CommandLine(new Load()).setUnmatchedOptionsArePositionalParams(true))
         .addSubcommand(new Drop())
@@ -68,6 +76,44 @@ public final class GraphCommand {
                             graph,
                             each))
                 .toList());
+  }
+
+  /** One vertex, with at most so many of its links. */
+  public static Json vertex(ProtocolClient client, String graph, String id, long links) {
+    VertexQuery.Answer answer = query(client, graph, id, links);
+    return new Json()
+        .put("version", answer.version())
+        .put("types", json(answer.types()))
+        .put(
+            "vertex",
+            answer
+                .vertex()
+                .map(
+                    vertex ->
+                        new Json()
+                            .put("id", vertex.id())
+                            .put("columns", json(vertex.columns()))
+                            .put("links", vertex.links())
+                            .put("more_links", vertex.hasMoreLinks()))
+                .orElse(null));
+  }
+
+  private static VertexQuery.Answer query(
+      ProtocolClient client, String graph, String id, long links) {
+    VertexQuery.Leader leader =
+        requests ->
+            requests.stream().map(client::send).toList().stream().map(Client::await).toList();
+    try {
+      return VertexQuery.get(leader, graph, id, links);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Json json(Map<String, ?> members) {
+    Json json = new Json();
+    members.forEach(json::put);
+    return json;
   }
 
   private static Json withPiece(Json json, KeptInfo graph, KeptInfo.Piece piece) {
@@ -148,6 +194,54 @@ public final class GraphCommand {
         System.err.println("No graph is kept.");
       } else {
         graphs.forEach(GraphCommand::print);
+      }
+    }
+  }
+
+  @Command(
+      name = "get",
+      description = "Prints a vertex's columns and the targets of its links; or \"absent\".")
+  static final class Get extends TableCommand.Subcommand {
+    @Parameters(index = "0", paramLabel = "NAME", description = "The graph's name.")
+    String name;
+
+    @Parameters(
+        index = "1",
+        paramLabel = "ID",
+        description = "The vertex. Put -- before an id that starts with a dash.")
+    String id;
+
+    @Option(
+        names = "--links",
+        paramLabel = "N",
+        description = "At most so many links, from 0 to 10,000. Default: 1,000.")
+    long links = VertexQuery.USUAL_LINKS;
+
+    @Option(names = "--json", description = "Prints one JSON object.")
+    boolean json;
+
+    @Override
+    void run(ProtocolClient client) {
+      if (json) {
+        vertex(client, name, id, links).print();
+      } else {
+        query(client, name, id, links)
+            .vertex()
+            .ifPresentOrElse(this::print, () -> System.out.println("absent"));
+      }
+    }
+
+    private void print(VertexQuery.Vertex vertex) {
+      List<String> lines = new ArrayList<>(List.of("id " + vertex.id()));
+      vertex.columns().forEach((column, value) -> lines.add(column + " " + value));
+      vertex.links().forEach(target -> lines.add("-> " + target));
+      if (lines.stream().flatMapToInt(String::chars).anyMatch(Character::isISOControl)) {
+        throw new BadInputException(
+            "an id holds a line break or another control character; add --json");
+      }
+      System.out.writeBytes((String.join("\n", lines) + "\n").getBytes(UTF_8));
+      if (vertex.hasMoreLinks() && links > 0) {
+        System.err.println("It has more than " + links + " links; --links gives more.");
       }
     }
   }

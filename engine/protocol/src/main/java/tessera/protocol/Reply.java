@@ -110,6 +110,13 @@ public sealed interface Reply {
   /** In the order of their names. */
   record KeptInputs(List<KeptInfo> inputs) implements Reply {}
 
+  /**
+   * A kept input with all its columns, encoded as a job is given it.
+   *
+   * @param fingerprints by the versions of its pieces
+   */
+  record OpenedKept(byte[] input, Map<Long, Long> fingerprints) implements Reply {}
+
   /** Encoded rows or values of a published table. */
   record Rows(byte[] bytes) implements Reply {}
 

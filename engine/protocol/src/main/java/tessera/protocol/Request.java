@@ -324,6 +324,23 @@ public sealed interface Request {
   /** Answered by {@link Reply.Files} with those that the publishing job's program wrote. */
   record ReadTableFiles(long version, long fingerprint) implements OfTables {}
 
+  /**
+   * A range of one part of a kept input. Answered by {@link Reply.Rows} or {@link
+   * Reply.VersionGone}.
+   *
+   * @param checksum the range's CRC-32C, if the client knows it. A wrong one costs only time
+   */
+  record ReadKept(
+      long version,
+      long fingerprint,
+      int shard,
+      long offset,
+      int length,
+      Optional<Integer> checksum)
+      implements OfTables {
+    public static final int MOST_BYTES = 1 << 20;
+  }
+
   /** From an executor. Answered by {@link Reply.Located}. */
   record LocateShard(long version, int shard) implements OfTables {}
 
@@ -359,6 +376,9 @@ public sealed interface Request {
 
   /** Answered by {@link Reply.KeptInputs}. */
   record ListKept() implements OfKept {}
+
+  /** Answered by {@link Reply.OpenedKept}. */
+  record OpenKept(String name) implements OfKept {}
 
   /**
    * As {@link DropTable}. With the base go all columns. Refused if that would drop a later column,

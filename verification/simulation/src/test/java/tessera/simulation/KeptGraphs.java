@@ -61,6 +61,7 @@ final class KeptGraphs implements AutoCloseable {
   final SimulatedClient client;
   String store = "";
   int partitions;
+  private final Map<String, String> written = new TreeMap<>();
   private int submissions;
 
   KeptGraphs(long seed) {
@@ -102,11 +103,23 @@ final class KeptGraphs implements AutoCloseable {
     write("removed", id.apply(0) + "\n" + id.apply(3) + "\n");
   }
 
+  /** Each source's targets in a file that has been written. */
+  Map<String, List<String>> linksIn(String file) {
+    Map<String, List<String>> links = new TreeMap<>();
+    written
+        .getOrDefault(file, "")
+        .lines()
+        .map(line -> line.split(" ", 2))
+        .forEach(ends -> links.computeIfAbsent(ends[0], _ -> new ArrayList<>()).add(ends[1]));
+    return links;
+  }
+
   static String idOf(int page, boolean urls) {
     return urls ? "http://site%d.example/%03d".formatted(page % 3, page) : Integer.toString(page);
   }
 
   void write(String file, String text) {
+    written.put(file, text);
     world.shared().put(World.SHARED + "/" + file, text.getBytes(StandardCharsets.UTF_8));
   }
 

@@ -85,6 +85,7 @@ final class LeadershipCheck {
     return switch (request) {
       case Request.Lookup lookup -> lookup.latestOnly();
       case Request.ReadSegment _, Request.ReadTableFiles _, Request.LocateShard _ -> false;
+      case Request.ReadKept _ -> false;
       case Request.Call _, Request.OfTables _, Request.OfKept _, Request.BackUp _ -> true;
       default -> false;
     };
@@ -108,7 +109,7 @@ final class LeadershipCheck {
     return switch (reply) {
       case Reply.Refused _, Reply.ResultChecked _, Reply.Tables _, Reply.VersionGone _ -> true;
       case Reply.Listed _, Reply.Specified _, Reply.Identified _, Reply.Revoked _ -> true;
-      case Reply.KeptInputs _, Reply.NewestVersion _, Reply.TokenSalt _ -> true;
+      case Reply.KeptInputs _, Reply.OpenedKept _, Reply.NewestVersion _, Reply.TokenSalt _ -> true;
       case Reply.Accepted _ -> !(request instanceof Request.Submit);
       case Reply.Progress progress ->
           progress.state().stopped()

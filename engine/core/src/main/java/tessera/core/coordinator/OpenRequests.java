@@ -77,13 +77,16 @@ final class OpenRequests {
         switch (request) {
           case Request.Call call -> CALL_BYTES + call.bytes();
           case Request.Lookup lookup -> CALL_BYTES + lookup.bytes();
+          case Request.ReadKept read ->
+              CALL_BYTES + Math.clamp(read.length(), 0, Request.ReadKept.MOST_BYTES);
           default -> 1;
         };
     FairQuota quota =
         switch (request) {
           case Request.Call _ -> callBytes;
-          case Request.Lookup _ -> lookupBytes;
+          case Request.Lookup _, Request.ReadKept _ -> lookupBytes;
           case Request.ReadSegment _,
+              Request.OpenKept _,
               Request.ReadTableFiles _,
               Request.ReadJar _,
               Request.ReadBackup _ ->
@@ -130,6 +133,7 @@ final class OpenRequests {
       case Request.DescribeVersion table -> isLong(table.name());
       case Request.PromoteVersion table -> isLong(table.name());
       case Request.DropTable table -> isLong(table.name());
+      case Request.OpenKept open -> isLong(open.name());
       case Request.DropKept drop -> isLong(drop.name());
       case Request.RollBackKept rollback -> isLong(rollback.name());
       case Request.BackUp backUp ->
@@ -146,6 +150,7 @@ final class OpenRequests {
           Request.ReadTokenSalt _,
           Request.ListTables _,
           Request.ListKept _,
+          Request.ReadKept _,
           Request.Lookup _,
           Request.ReadSegment _,
           Request.ReadTableFiles _,

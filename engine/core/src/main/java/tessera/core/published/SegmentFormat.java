@@ -3,6 +3,7 @@ package tessera.core.published;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 import tessera.core.spi.FileStore;
 import tessera.core.store.Manifest;
@@ -28,6 +29,7 @@ final class SegmentFormat {
 
   private static final int ENTRY_BYTES = 2 * Integer.BYTES;
   private static final int MAX_BLOCK_BYTES = 16 << 20;
+  private static final int CHECK_BYTES = 64 << 10;
 
   private SegmentFormat() {}
 
@@ -74,6 +76,29 @@ final class SegmentFormat {
       throw new IOException("a segment fails its checksum");
     }
     return bytes;
+  }
+
+  /**
+   * The same for a range. Unless it has the checksum that was expected, its whole segments are
+   * checked. So only the manifest can show that a copy is damaged, and never a client.
+   */
+  static byte[] readRange(FileStore.Reader file, ShardRead.Range range) throws IOException {
+    ByteSink bytes = new ByteSink(range.length());
+    long skipped = range.offset();
+    for (Manifest.Segment segment : range.segments()) {
+      int length = (int) Math.min(segment.bytes() - skipped, range.length() - bytes.length());
+      bytes.write(read(file, segment.offset() + skipped, length));
+      skipped = 0;
+    }
+    if (!range.checksum().equals(Optional.of(Bytes.checksum(bytes.array(), bytes.length())))) {
+      byte[] buffer = new byte[CHECK_BYTES];
+      for (Manifest.Segment segment : range.segments()) {
+        if (!segment.isIntactIn(file, buffer)) {
+          throw new IOException("a segment fails its checksum");
+        }
+      }
+    }
+    return bytes.toArray();
   }
 
   /** A segment's first rows, or an exception if this copy of it is damaged. */

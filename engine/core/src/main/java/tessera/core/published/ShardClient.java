@@ -2,8 +2,10 @@ package tessera.core.published;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -12,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tessera.core.rpc.RequestClient;
+import tessera.core.store.Manifest;
 import tessera.internal.ByteSink;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -59,6 +62,24 @@ public final class ShardClient {
   public void readSegment(ShardLocation shard, int segment, Consumer<Reply> done) {
     ShardRead read = new ShardRead.Whole(shard.dataset(), shard.segments().get(segment));
     new Read(shard, read, SCAN_PATIENCE, done).askNext();
+  }
+
+  /** Reads a range that lies within the shard's segments, taken end to end. */
+  public void readRange(ShardLocation shard, Request.ReadKept range, Consumer<Reply> done) {
+    List<Manifest.Segment> touched = new ArrayList<>();
+    long skipped = range.offset();
+    long start = 0;
+    for (Manifest.Segment segment : shard.segments()) {
+      if (start + segment.bytes() <= range.offset()) {
+        skipped -= segment.bytes();
+      } else if (start < range.offset() + range.length()) {
+        touched.add(segment);
+      }
+      start += segment.bytes();
+    }
+    ShardRead read =
+        new ShardRead.Range(shard.dataset(), touched, skipped, range.length(), range.checksum());
+    new Read(shard, read, LOOKUP_PATIENCE, done).askNext();
   }
 
   /** Looks the keys up in all their shards at once. */

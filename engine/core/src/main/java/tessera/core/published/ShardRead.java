@@ -1,5 +1,7 @@
 package tessera.core.published;
 
+import java.util.List;
+import java.util.Optional;
 import tessera.core.store.Manifest;
 import tessera.protocol.SavedFileName;
 
@@ -32,6 +34,24 @@ sealed interface ShardRead {
     @Override
     public SavedFileName file() {
       return segment.file();
+    }
+  }
+
+  /**
+   * Answered with so many bytes of some segments of one file, from an offset in the first on.
+   *
+   * @param checksum the CRC-32C that they are expected to have
+   */
+  record Range(
+      long dataset,
+      List<Manifest.Segment> segments,
+      long offset,
+      int length,
+      Optional<Integer> checksum)
+      implements ShardRead {
+    @Override
+    public SavedFileName file() {
+      return segments.getFirst().file();
     }
   }
 }

@@ -49,7 +49,8 @@ public final class ShardServer {
     int bytes = READ_BYTES + request.read().length;
     waitingBytes += bytes;
     ShardRead read = Wire.decode(ShardRead.class, request.read());
-    TaskQueue queue = read instanceof ShardRead.Keys ? lookups : scans;
+    TaskQueue queue =
+        read instanceof ShardRead.Keys || read instanceof ShardRead.Range ? lookups : scans;
     Consumer<Reply> answer = asker.andThen(_ -> waitingBytes -= bytes);
     queue.add(_ -> scope.post(answer, run(read)));
   }
@@ -60,6 +61,7 @@ public final class ShardServer {
       return new Reply.Rows(
           switch (read) {
             case ShardRead.Keys keys -> lookUp(file, new ByteInput(keys.probes()));
+            case ShardRead.Range range -> SegmentFormat.readRange(file, range);
             case ShardRead.Whole whole -> SegmentFormat.readWhole(file, whole.segment());
             case ShardRead.Rows rows ->
                 SegmentFormat.readRows(file, rows.segment(), rows.maxRows());

@@ -50,7 +50,7 @@ public final class Permissions {
           Request.ReadTableFiles _ ->
           Role.READ;
       case Request.DropTable _, Request.PromoteVersion _ -> Role.SUBMIT;
-      case Request.ListKept _ -> Role.READ;
+      case Request.ListKept _, Request.OpenKept _, Request.ReadKept _ -> Role.READ;
       case Request.DropKept _, Request.RollBackKept _ -> Role.SUBMIT;
       // A backup holds a job's jar and arguments, and is written with the nodes' own permissions.
       case Request.OfBackups _ -> Role.SUBMIT;

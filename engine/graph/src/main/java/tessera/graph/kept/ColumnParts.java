@@ -147,21 +147,37 @@ final class ColumnParts {
 
   /** A column's bytes, from the value at a position on. */
   private static InputStream open(KeptGraph kept, String column, long position) {
-    List<KeptInput.Part> parts = new ArrayList<>(kept.piece(column).parts());
-    parts.sort(
-        Comparator.comparing(
-            part -> Wire.decode(Summary.class, part.summary()).first, Long::compareUnsigned));
     List<Supplier<InputStream>> streams = new ArrayList<>();
     long start = 0;
-    for (KeptInput.Part part : parts) {
+    for (KeptInput.Part part : partsInOrder(kept, column)) {
       long skipped = Math.max(0, position * Long.BYTES - start);
       streams.add(() -> kept.source.open(part, skipped));
       start += part.bytes();
     }
-    if (start != kept.order.count() * Long.BYTES) {
+    return KeptReader.oneAfterAnother(streams);
+  }
+
+  /** Where the value at a position is. */
+  static KeptRanges.Range rangeOf(KeptGraph kept, String column, long position) {
+    long offset = position * Long.BYTES;
+    for (KeptInput.Part part : partsInOrder(kept, column)) {
+      if (offset < part.bytes()) {
+        return new KeptRanges.Range(part, offset, Long.BYTES);
+      }
+      offset -= part.bytes();
+    }
+    throw new IndexOutOfBoundsException(position);
+  }
+
+  private static List<KeptInput.Part> partsInOrder(KeptGraph kept, String column) {
+    List<KeptInput.Part> parts = new ArrayList<>(kept.piece(column).parts());
+    parts.sort(
+        Comparator.comparing(
+            part -> Wire.decode(Summary.class, part.summary()).first, Long::compareUnsigned));
+    if (parts.stream().mapToLong(KeptInput.Part::bytes).sum() != kept.order.count() * Long.BYTES) {
       throw new IllegalStateException(
           "the column " + column + " does not have a value for each vertex");
     }
-    return KeptReader.oneAfterAnother(streams);
+    return parts;
   }
 }

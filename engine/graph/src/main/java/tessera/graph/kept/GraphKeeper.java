@@ -11,6 +11,7 @@ import tessera.core.table.dense.DenseKeys;
 import tessera.graph.Graph;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.Import;
+import tessera.graph.saved.PageWriter;
 import tessera.graph.saved.PartFiles;
 import tessera.graph.saved.UnwritableIds;
 import tessera.protocol.KeptInfo;
@@ -41,13 +42,21 @@ record GraphKeeper(KeptGraphTable.Attached graph, BuiltForm built, InputTable.Lo
           ColumnParts.read(graph, piece, partition, thread), /* lasting= */ false, vertices, part);
     }
     Graph.View own = graph.view(partition, thread);
+    PageWriter rowPages = new PageWriter(part);
+    PageWriter namePages = new PageWriter(part);
     GraphManifest manifest =
         PartFiles.write(
-            own, /* weighted= */ true, () -> Import.verticesOf(own), partition, () -> part);
+            own,
+            /* weighted= */ true,
+            () -> Import.verticesOf(own),
+            partition,
+            () -> rowPages,
+            () -> namePages);
     var files = new PartFiles.Part(PartFiles.rowBytes(manifest), part.length(), manifest);
     part.flush();
     List<VertexOrder.Block> ids =
         VertexOrder.write(vertices, Math.min(IDS_PER_BLOCK, part.maxBytes() / Long.BYTES), part);
+    new PageIndex(rowPages.pages(), namePages.pages()).write(part);
     return Wire.encode(
         KeptGraph.Summary.class,
         new KeptGraph.Summary(

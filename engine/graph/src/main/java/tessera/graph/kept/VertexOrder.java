@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import tessera.core.step.KeptInput;
@@ -97,6 +98,22 @@ final class VertexOrder {
       }
     }
     return ids;
+  }
+
+  /** The position of an id, if it is in a block whose stored bytes these are. */
+  static OptionalLong positionOf(long id, Placed placed, byte[] stored) {
+    ByteBuffer runs = ByteBuffer.wrap(stored);
+    long start = placed.block.first;
+    for (long before = 0; before < placed.block.count; ) {
+      start += runs.hasRemaining() ? Varints.read(runs) : 0;
+      long length = runs.hasRemaining() ? Varints.read(runs) : placed.block.count;
+      if (Long.compareUnsigned(id - start, length) < 0) {
+        return OptionalLong.of(placed.position + before + id - start);
+      }
+      start += length;
+      before += length;
+    }
+    return OptionalLong.empty();
   }
 
   /** Replaces each position by its vertex's id. */

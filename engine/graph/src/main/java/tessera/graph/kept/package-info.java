@@ -3,7 +3,8 @@
  * tessera.core.kernel.kept pieces and parts}; this package says what is in those.
  *
  * <pre>
- * a part of the base:  rows, and names, as in a saved graph; the ids of its vertices; its built form
+ * a part of the base:  rows, and names, as in a saved graph; the ids of its vertices;
+ *                      the index of its pages; its built form
  * a part of a column:  8 bytes for each of its vertices
  * </pre>
  *

@@ -2,7 +2,6 @@ package tessera.graph.names;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -15,12 +14,13 @@ import tessera.core.spi.FileStore;
 import tessera.formats.records.ShortStrings;
 import tessera.graph.input.NameForm;
 import tessera.graph.saved.GraphManifest;
+import tessera.graph.saved.PageWriter;
 import tessera.internal.ByteSource;
 import tessera.internal.Varints;
 
 /**
  * The names in a saved graph: one more sorted run of keys, in files of the store. A file is a
- * series of blocks, each a zstd frame of front-coded keys. Before each key is its number, as a
+ * series of blocks, each of zstd frames with front-coded keys. Before each key is its number, as a
  * varint difference from the one before.
  *
  * @param numbered whether the keys are {@link SortKeys#numbered}
@@ -186,51 +186,68 @@ record SavedNames(boolean numbered, List<Block> blocks, NameForm form) {
   /** Writes one file, of keys in the order of their numbers. */
   static final class Writer {
     private final String file;
-    private final OutputStream out;
-    private final FrontCoder pending = new FrontCoder();
+    private final PageWriter out;
+    private final FrontCoder page = new FrontCoder();
     private final List<Block> blocks = new ArrayList<>();
     private final ByteString lastKey = new ByteString();
-    private byte[] firstKey = {};
+    private byte[] firstKeyOfBlock = {};
+    private byte[] firstKeyOfPage = {};
+    private long firstNumberOfPage;
+    private int keysOfBlock;
     private long lastNumber;
     private long offset;
 
-    Writer(String file, OutputStream out) {
+    Writer(String file, PageWriter out) {
       this.file = file;
       this.out = out;
     }
 
     void add(long number, ByteString key) throws IOException {
-      if (pending.count() == 0) {
-        firstKey = key.toArray();
+      if (page.count() == 0) {
+        firstKeyOfPage = key.toArray();
+        firstNumberOfPage = number;
+      }
+      if (keysOfBlock++ == 0) {
+        firstKeyOfBlock = firstKeyOfPage;
         lastNumber = 0;
         lastKey.resize(0);
       }
-      pending.bytes.writeVarint(number - lastNumber);
+      page.bytes.writeVarint(number - lastNumber);
       int common = Math.min(lastKey.length(), key.length());
-      pending.add(
+      page.add(
           key.array(),
           0,
           key.length(),
           ShortStrings.shared(lastKey.array(), 0, key.array(), 0, common));
       lastKey.set(key.array(), 0, key.length());
       lastNumber = number;
-      if (pending.bytes.length() >= BLOCK_BYTES) {
-        flush();
+      if (out.frameContent() + page.bytes.length() >= BLOCK_BYTES) {
+        endBlock();
+      } else if (page.bytes.length() >= PageWriter.PAGE_BYTES) {
+        endPage();
       }
     }
 
     List<Block> finish() throws IOException {
-      if (pending.count() > 0) {
-        flush();
+      if (keysOfBlock > 0) {
+        endBlock();
       }
       return blocks;
     }
 
-    private void flush() throws IOException {
-      GraphManifest.Frame frame = GraphManifest.Frame.write(pending.bytes, out);
-      blocks.add(new Block(file, offset, frame, firstKey, pending.count(), lastNumber));
+    private void endPage() throws IOException {
+      if (page.count() > 0) {
+        out.write(page.bytes, firstNumberOfPage, firstKeyOfPage);
+        page.clear();
+      }
+    }
+
+    private void endBlock() throws IOException {
+      endPage();
+      GraphManifest.Frame frame = out.endFrame();
+      blocks.add(new Block(file, offset, frame, firstKeyOfBlock, keysOfBlock, lastNumber));
       offset += frame.bytes();
-      pending.clear();
+      keysOfBlock = 0;
     }
   }
 }

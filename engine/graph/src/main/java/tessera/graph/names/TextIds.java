@@ -1,7 +1,6 @@
 package tessera.graph.names;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +27,7 @@ import tessera.graph.VertexValues;
 import tessera.graph.ids.VertexLines;
 import tessera.graph.input.ListedIds;
 import tessera.graph.saved.Import;
+import tessera.graph.saved.PageWriter;
 import tessera.graph.saved.UnwritableIds;
 import tessera.internal.Wtf8;
 import tessera.protocol.rows.KeyList;
@@ -166,7 +166,7 @@ public final class TextIds implements VertexIds, Import.Names {
   }
 
   @Override
-  public byte[] save(String file, OutputStream out, LongStream ids) throws IOException {
+  public byte[] save(String file, PageWriter out, LongStream ids) throws IOException {
     SavedNames.Writer writer = new SavedNames.Writer(file, out);
     for (PrimitiveIterator.OfLong unwritten = ids.iterator(); unwritten.hasNext(); ) {
       long vertex = unwritten.nextLong();

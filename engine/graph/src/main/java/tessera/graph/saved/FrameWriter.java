@@ -1,18 +1,14 @@
 package tessera.graph.saved;
 
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.CRC32C;
-import java.util.zip.CheckedOutputStream;
-import tessera.formats.compression.Compression;
 import tessera.graph.ids.RadixSort;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowBlocks;
 import tessera.graph.rows.RowCursor;
+import tessera.internal.ByteSink;
 
 /**
  * Writes a file of rows. A frame holds blocks, each after its length, and then a length of 0. Each
@@ -24,14 +20,16 @@ final class FrameWriter {
   /** Before compression. */
   private static final int FRAME_BYTES = 8 << 20;
 
-  private final OutputStream file;
+  private final PageWriter file;
   private final boolean weighted;
   private final RowBlocks codec = new RowBlocks();
   private final RowBatch block;
   private final RadixSort sort = new RadixSort();
   private final long[] weightBits = new long[BLOCK_SIZE];
+  private final ByteSink page = new ByteSink(0);
+  private long firstSource;
 
-  FrameWriter(OutputStream file, boolean weighted) {
+  FrameWriter(PageWriter file, boolean weighted) {
     block = new RowBatch(weighted);
     this.weighted = weighted;
     this.file = file;
@@ -40,21 +38,32 @@ final class FrameWriter {
   List<GraphManifest.Frame> write(RowCursor rows) throws IOException {
     List<GraphManifest.Frame> frames = new ArrayList<>();
     for (boolean more = rows.next(); more; ) {
-      CRC32C checksum = new CRC32C();
-      DataOutputStream stored = new DataOutputStream(new CheckedOutputStream(file, checksum));
-      try (var frame =
-          new DataOutputStream(Compression.ZSTD.compress(stored, Compression.Effort.FASTEST))) {
-        for (; more && frame.size() < FRAME_BYTES; more = rows.next()) {
-          rows.batch().cut(0, rows.batch().rows, BLOCK_SIZE, block, _ -> writeBlock(frame));
-        }
-        frame.writeInt(0);
+      for (; more && file.frameContent() < FRAME_BYTES; more = rows.next()) {
+        rows.batch().cut(0, rows.batch().rows, BLOCK_SIZE, block, _ -> writeBlock());
       }
-      frames.add(new GraphManifest.Frame(stored.size(), (int) checksum.getValue()));
+      page.writeInt(0);
+      endPage();
+      frames.add(file.endFrame());
     }
     return frames;
   }
 
-  private void writeBlock(DataOutputStream frame) {
+  private void endPage() {
+    try {
+      file.write(page, firstSource, new byte[0]);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    page.clear();
+  }
+
+  private void writeBlock() {
+    if (page.length() >= PageWriter.PAGE_BYTES) {
+      endPage();
+    }
+    if (page.length() == 0) {
+      firstSource = block.sources[0];
+    }
     for (int edge = 0; weighted && edge < block.edges(); edge++) {
       weightBits[edge] = Double.doubleToRawLongBits(block.weights[edge]);
     }
@@ -65,11 +74,7 @@ final class FrameWriter {
       block.weights[edge] = Double.longBitsToDouble(weightBits[edge]);
     }
     int length = codec.encode(block, true);
-    try {
-      frame.writeInt(length);
-      frame.write(codec.encoded(), 0, length);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    page.writeInt(length);
+    page.write(codec.encoded(), 0, length);
   }
 }

@@ -50,7 +50,8 @@ public record GraphManifest(long vertices, long edges, int idTypeCode, List<Part
   public record Part(String file, long firstId, long idBits, List<Frame> frames, byte[] names) {}
 
   /**
-   * A zstd frame of rows or names, and the CRC32C of its stored bytes. A file is a series of them.
+   * One or more zstd frames of rows or names, and the CRC32C of their stored bytes. A file is a
+   * series of them.
    */
   public record Frame(int bytes, int checksum) {
     /** Compresses the content, and appends it to a file as one frame. */

@@ -45,7 +45,7 @@ public final class Import implements Job {
      * Writes the names of ascending ids to a file of that name. Returns {@link
      * GraphManifest.Part#names}.
      */
-    byte[] save(String file, OutputStream out, LongStream ids) throws IOException;
+    byte[] save(String file, PageWriter out, LongStream ids) throws IOException;
 
     /** Of the names that {@link #save} has written. */
     UnwritableIds unwritable();
@@ -57,7 +57,7 @@ public final class Import implements Job {
   }
 
   /** A file of a saved graph, by its name in the directory. It is opened only if it is needed. */
-  public record File(String name, Supplier<OutputStream> out) {}
+  public record File(String name, Supplier<PageWriter> out) {}
 
   @Override
   public Program declare(Tables tables, Options options) {
@@ -179,7 +179,7 @@ public final class Import implements Job {
         output.partPrefix()
             + RoundCommand.digitsOf(partition.index())
             + output.format().extension();
-    return new File(name, () -> streamTo(partition.of(output)));
+    return new File(name, () -> new PageWriter(streamTo(partition.of(output))));
   }
 
   /** The whole file is one line, of short fields. */

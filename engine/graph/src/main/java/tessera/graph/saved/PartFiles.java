@@ -2,7 +2,6 @@ package tessera.graph.saved;
 
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.Reader;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
@@ -46,13 +45,14 @@ public abstract class PartFiles extends ReadOnlyFileStore {
       boolean weighted,
       Supplier<LongStream> named,
       int partition,
-      Supplier<OutputStream> part) {
+      Supplier<PageWriter> rows,
+      Supplier<PageWriter> names) {
     return Import.save(
         own,
         weighted,
         named,
-        new Import.File("rows-" + partition, part),
-        new Import.File("names-" + partition, part));
+        new Import.File("rows-" + partition, rows),
+        new Import.File("names-" + partition, names));
   }
 
   /** The bytes of rows in the part that has this manifest. */

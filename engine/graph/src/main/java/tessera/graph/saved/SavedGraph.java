@@ -2,6 +2,7 @@ package tessera.graph.saved;
 
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -113,9 +114,15 @@ public record SavedGraph(String directory, GraphManifest manifest) {
       throws IOException {
     int bytes = Math.toIntExact(split.end() - split.start());
     GraphManifest.Frame frame = new GraphManifest.Frame(bytes, Integer.parseInt(split.version()));
+    readBlocks(frame.open(files, split.location(), split.start()), weighted, rows);
+  }
+
+  /** The same from a frame's content, up to the length 0. It closes the stream. */
+  public static void readBlocks(InputStream content, boolean weighted, Consumer<RowBatch> rows)
+      throws IOException {
     RowBlocks codec = new RowBlocks();
     RowBatch batch = new RowBatch(weighted);
-    try (var in = new DataInputStream(frame.open(files, split.location(), split.start()))) {
+    try (var in = new DataInputStream(content)) {
       for (int length = in.readInt(); length > 0; length = in.readInt()) {
         byte[] block = codec.buffer(length + RowBlocks.PADDING);
         in.readFully(block, 0, length);

@@ -26,6 +26,7 @@ import tessera.graph.ids.Partitioning;
 import tessera.graph.provider.GraphProvider;
 import tessera.graph.saved.GraphManifest;
 import tessera.graph.saved.Import;
+import tessera.graph.saved.PageWriter;
 import tessera.graph.saved.PartFiles;
 import tessera.graph.upgrade.EarlierGraph;
 import tessera.protocol.Placement;
@@ -179,7 +180,8 @@ final class GraphForm implements SavedForm {
               graph.input().weighted(),
               () -> counted.isPresent() ? idsIn(counted.get(), partition) : Import.verticesOf(own),
               partition,
-              () -> part);
+              () -> new PageWriter(part),
+              () -> new PageWriter(part));
       return new Summary(PartFiles.rowBytes(manifest), manifest);
     }
   }

@@ -56,6 +56,7 @@ import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.GraphTable;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowCursor;
+import tessera.graph.saved.PageWriter;
 import tessera.graph.saved.SavedGraphs;
 import tessera.graph.view.FakeSteps;
 import tessera.protocol.rows.TextPage;
@@ -417,7 +418,7 @@ class NumberingTest {
     for (int from = 0; from < names.size(); from += 50) {
       RowBatch rows = new RowBatch(true);
       ByteArrayOutputStream file = new ByteArrayOutputStream();
-      SavedNames.Writer writer = new SavedNames.Writer("names-" + from, file);
+      SavedNames.Writer writer = new SavedNames.Writer("names-" + from, new PageWriter(file));
       for (String name : names.subList(from, Math.min(names.size(), from + 50))) {
         long[] source = {Objects.requireNonNull(numbers.get(name))};
         writer.add(source[0], Names.bytes(Names.keyOf(name)));

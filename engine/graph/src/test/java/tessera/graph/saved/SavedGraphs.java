@@ -37,7 +37,9 @@ public final class SavedGraphs {
           }
         };
     try (OutputStream out = Files.newOutputStream(directory.resolve(file))) {
-      parts.add(new GraphManifest.Part(file, 0, 0, new FrameWriter(out, false).write(once), names));
+      parts.add(
+          new GraphManifest.Part(
+              file, 0, 0, new FrameWriter(new PageWriter(out), false).write(once), names));
     }
   }
 

@@ -31,6 +31,7 @@ import tessera.protocol.Request;
 import tessera.protocol.Since;
 import tessera.protocol.Status;
 import tessera.protocol.TableInfo;
+import tessera.protocol.Wire;
 
 /**
  * The inputs that the cluster keeps between jobs, such as graphs. Runs on the event loop.
@@ -248,10 +249,23 @@ public final class KeptInputs {
           client.accept(
               new Reply.KeptInputs(
                   recorded.byName.keySet().stream().sorted().map(this::describe).toList()));
+      case Request.OpenKept(String name) -> client.accept(openLatest(name));
       case Request.DropKept(String name, var pieces) -> drop(name, pieces, client);
       case Request.RollBackKept(String name, var pieces) ->
           rollBack(name, stillLive(name, pieces), client);
     }
+  }
+
+  private Reply openLatest(String name) {
+    Map<String, KeptInput.Piece> pieces = new TreeMap<>();
+    Map<Long, Long> fingerprints = new TreeMap<>();
+    for (KeptPiece piece : piecesOf(recorded.of(name).live)) {
+      pieces.put(piece.name(), piece.forJob(Map.of()));
+      fingerprints.put(piece.version().id(), piece.version().keptFingerprint());
+    }
+    return pieces.isEmpty()
+        ? Reply.badInput(KeptInfo.noSuchGraph(name))
+        : new Reply.OpenedKept(Wire.encode(KeptInput.class, new KeptInput(pieces)), fingerprints);
   }
 
   private Map<String, Long> stillLive(String name, Map<String, Long> pieces) {

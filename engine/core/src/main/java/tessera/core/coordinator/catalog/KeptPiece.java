@@ -70,7 +70,7 @@ record KeptPiece(String name, TableVersion version) {
     return new KeptInput.Piece(stored.type(), stored.counts(), parts);
   }
 
-  private static long bytesOf(Manifest.Chain chain) {
+  static long bytesOf(Manifest.Chain chain) {
     return chain.segments().stream().mapToLong(Manifest.Segment::bytes).sum();
   }
 }

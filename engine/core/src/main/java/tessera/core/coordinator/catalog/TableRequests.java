@@ -10,6 +10,7 @@ import tessera.core.metadata.Term;
 import tessera.core.published.LookupBatch;
 import tessera.core.published.ShardClient;
 import tessera.core.published.ShardLocation;
+import tessera.core.store.Manifest;
 import tessera.core.task.TickClock;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -67,6 +68,14 @@ public record TableRequests(
               Optional.of(fingerprint),
               client,
               version -> client.accept(new Reply.Files(version.files())));
+      case Request.ReadKept read ->
+          catalog
+              .version(read.version())
+              .filter(version -> !version.pieces().isEmpty())
+              .filter(version -> version.keptFingerprint() == read.fingerprint())
+              .ifPresentOrElse(
+                  version -> readKept(version, read, client),
+                  () -> client.accept(new Reply.VersionGone()));
       case Request.LocateShard(long id, int shard) ->
           client.accept(
               catalog
@@ -147,6 +156,23 @@ public record TableRequests(
       version.usedTick = clock.now();
     }
     client.accept(reply);
+  }
+
+  private void readKept(TableVersion version, Request.ReadKept read, Consumer<Reply> client) {
+    List<Manifest.Chain> parts = version.manifest().chains();
+    if (read.shard() < 0
+        || read.shard() >= parts.size()
+        || read.offset() < 0
+        || read.length() <= 0
+        || read.length() > Request.ReadKept.MOST_BYTES
+        || read.offset() > KeptPiece.bytesOf(parts.get(read.shard())) - read.length()) {
+      client.accept(Reply.badInput("the kept input has no such range"));
+      return;
+    }
+    replicas.readRange(
+        version.locate(read.shard(), failureDetector),
+        read,
+        reply -> passOn(version, reply, client));
   }
 
   private void readSegment(TableVersion version, Request.ReadSegment read, Consumer<Reply> client) {

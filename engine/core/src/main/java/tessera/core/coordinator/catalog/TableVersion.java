@@ -148,6 +148,11 @@ final class TableVersion implements Dataset.Owner {
     return new ShardLocation(dataset.id(), segments, addresses);
   }
 
+  /** Tells a kept input's version from one that had its number before the cluster was erased. */
+  long keptFingerprint() {
+    return pieces().values().stream().mapToLong(StoredPiece::keptMillis).sum();
+  }
+
   @Override
   public String name() {
     return naming.apply(contents.info);

@@ -108,6 +108,7 @@ public final class UnstoredNames {
       case Request.DescribeVersion it -> Optional.of(it.name()::equals);
       case Request.ListVersions it -> Optional.of(it.name()::equals);
       case Request.IdentifyTable it -> Optional.of(it.name()::equals);
+      case Request.OpenKept it -> Optional.of(it.name()::equals);
       case Request.BackUp it -> Optional.of(it.name()::equals);
       default -> Optional.empty();
     };
