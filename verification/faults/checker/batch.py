@@ -110,6 +110,16 @@ class BatchJob:
                 return running
             time.sleep(0.002)
 
+    def await_next(self, kind, count=1):
+        """Returns whether so many more events of that kind came, and the job still runs."""
+        self.events.copy()
+        since = len(self.events.copied)
+
+        def came():
+            return len(self.events.of(kind, since)) >= count
+
+        return self.wait(came) and came()
+
     def finish(self):
         deadline = now() + SECONDS_TO_END
         self.follow(lambda: now() > deadline)

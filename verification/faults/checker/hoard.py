@@ -62,16 +62,19 @@ class Hoard:
         """Sends new URLs until a gateway answers, and returns those that it took. No order is recorded."""
         return (self._ask("discover", *(f"{url}={_note(url, 0)}" for url in self._new_urls(count))) or "").split()
 
+    def lease(self):
+        return (self._ask("lease") or "").split()
+
     def list(self):
-        """Returns the URLs. It is a snapshot, since no order is under way."""
+        """It is a snapshot, since no order is under way."""
         start = now()
-        if (answer := self._ask("list", 10 + self._count // 1000)) is None:
-            return []
+        if (answer := self._ask("list", 10 + self._count // 500)) is None:
+            return
         stored = [word.split("=") for word in answer.split()]
         self._recorder.add("snapshot", start, by="list", urls=[(url, _version(url, note)) for url, note in stored])
-        return [url for url, _ in stored]
 
     def export(self, commands, directory):
+        """Returns the URLs."""
         start = now()
         result = commands.run("frontier", "export", "frontier", "--output", directory)
         end, urls, others = now(), [], []
@@ -85,6 +88,7 @@ class Hoard:
         if not result.returncode:
             self._recorder.append(dict(kind="snapshot", start=start, end=end, by="export", urls=urls, others=others))
         shutil.rmtree(directory, ignore_errors=True)
+        return [url for url, _ in urls]
 
     @contextlib.contextmanager
     def busy(self, *more):

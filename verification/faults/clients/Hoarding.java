@@ -1,4 +1,5 @@
 import crawlercommons.urlfrontier.Urlfrontier.DiscoveredURLItem;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.KnownURLItem;
 import crawlercommons.urlfrontier.Urlfrontier.ListUrlParams;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
@@ -22,6 +23,7 @@ import java.util.stream.Collectors;
  * discover URL=NOTE...   the URLs that were acknowledged
  * complete URL=NOTE...   the same
  * delete HOST            "done"
+ * lease                  a few URLs
  * list SECONDS           URL=NOTE for all that is stored
  * </pre>
  *
@@ -63,6 +65,12 @@ public final class Hoarding {
             .listURLs(wanted.build())
             .forEachRemaining(item -> listed.add(describe(item.getKnown().getInfo())));
         yield listed.toString();
+      }
+      case "lease" -> {
+        var wanted = GetParams.newBuilder().setCrawlID(CRAWL).setMaxQueues(8).setMaxUrlsPerQueue(1);
+        var leased = new StringJoiner(" ");
+        gateways.at(gateway).getURLs(wanted.build()).forEachRemaining(it -> leased.add(it.getUrl()));
+        yield leased.toString();
       }
       case "delete" -> {
         gateways.at(gateway).deleteQueue(queue(words.get(1)));

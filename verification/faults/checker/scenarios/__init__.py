@@ -8,7 +8,7 @@ from . import credentials, isolation, last_copies, loading, ownership, stripes, 
 from . import failing_disks, failing_stores, faulty_machines, few_workers, input_files
 from . import chains, copies, moves, saved_graphs, shared_tables, stores, voters
 from . import built, built_phases, hardware, kept, odd_graphs, third_copy, versions
-from . import from_store, output_tasks, reserves, spilling, text_loads
+from . import from_store, output_tasks, priorities, reserves, spilling, text_loads
 from ..cluster import Cluster
 from ..files import Directory
 from ..record import Recorder
@@ -26,6 +26,7 @@ NEEDS = {
     moves.moves_of_cleaned_links: (),
     reserves.reserves_on_bad_hardware: ("isolated",),
     reserves.reserves_with_a_store: ("isolated",),
+    priorities.giving_way_on_bad_hardware: ("isolated",),
     output_tasks.parts_written_twice: ("isolated", "pyarrow"),
     text_loads.names_between_machines: ("isolated", "pyarrow"),
     text_loads.names_with_a_store: ("isolated", "pyarrow"),

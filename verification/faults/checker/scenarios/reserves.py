@@ -32,7 +32,7 @@ def _run(setting, urls, options=()):
                 break
             job = cluster.batch_job(setting.files(), f"{reference.code}-{number}", reference)
             job.start("--partitions", 20, *options)
-            while moves.aimed < len(KINDS) and _goes_on(job):
+            while moves.aimed < len(KINDS) and job.await_next("round", 3):
                 next(causes)(job)
                 cluster.expect_everyone()
             job.finish()
@@ -53,7 +53,7 @@ class Moves:
         """They first join as reserves, and a second move gives them partitions."""
         newcomers = self._draw.sample(self._cluster.workers, 2)
         with self._faults.notice(newcomers, erased=True):
-            _goes_on(job)
+            job.await_next("round", 3)
         if self._draw.random() < 0.7:
             self._await_moved(job)
         self._strike(job, self._draw.choice(newcomers + self._cluster.workers))
@@ -78,9 +78,9 @@ class Moves:
         slow, *others = self._draw.sample(self._cluster.workers, 3)
         with self._faults.slow(slow, 0.1):
             self._await_moved(job)
-        if _goes_on(job):
+        if job.await_next("round", 3):
             with self._faults.power_loss(others):
-                _goes_on(job)
+                job.await_next("round", 3)
 
     def _await_moved(self, job):
         job.events.copy()
@@ -98,12 +98,6 @@ class Moves:
             self._cluster.recorder.add("cut_move", job=self._strikes.job(job.name))
             self._strikes.at(worker)
             self.aimed += 1
-
-
-def _goes_on(job):
-    job.events.copy()
-    since = len(job.events.copied)
-    return job.wait(lambda: len(job.events.of("round", since)) >= 3) and job.events.of("round", since)
 
 
 def _expect_no_repeat(cluster, job):

@@ -2,7 +2,9 @@
 
 import contextlib
 import os
+import re
 import time
+from functools import partial
 
 from .. import parquet
 from ..commands import make_frontier_credentials
@@ -40,7 +42,7 @@ def _run_batch(setting, make_reference):
             job = cluster.batch_job(setting.files(), f"{reference.code}-{number}", reference)
             job.start("--partitions", 12, "--checkpoint-every", strikes.draw.choice([1, 2]))
             job.wait(lambda: time.sleep(0.2) or _have_spilled(cluster))
-            while struck < len(KINDS) and _saves_again(job) and job.wait(seconds=strikes.draw.uniform(0, 1.5)):
+            while struck < len(KINDS) and job.await_next("checkpoint") and job.wait(seconds=strikes.draw.uniform(0, 1.5)):
                 if struck % 3 == 0:
                     strikes.keep_old_disks()
                 strikes.at(strikes.draw.choice(cluster.workers))
@@ -49,12 +51,6 @@ def _run_batch(setting, make_reference):
             job.wait()
             job.end()
         cluster.recorder.claim("check", struck >= len(KINDS), f"{struck} faults struck spilled tables")
-
-
-def _saves_again(job):
-    job.events.copy()
-    since = len(job.events.copied)
-    return job.wait(lambda: job.events.of("checkpoint", since)) and job.events.of("checkpoint", since)
 
 
 def spilled_frontier(setting):
@@ -74,21 +70,22 @@ def spilled_frontier(setting):
         for _ in range(HOARDED_URLS // 3000):
             hoard.discover(3000)
         recorder.claim("check", _have_spilled(cluster), "the frontier has spilled")
+        export = partial(hoard.export, cluster.commands, setting.directory / "export")
         with hoard.busy():
             for number in range(len(KINDS)):
                 strikes.await_safety()
-                export = in_background(recorder, hoard.export, cluster.commands, setting.directory / "export") if number % 3 == 0 else None
+                exporting = number % 4 == 1 and in_background(recorder, export)
                 time.sleep(strikes.draw.uniform(0, 6))
                 strikes.at(strikes.draw.choice(cluster.workers))
                 recorder.expect_progress(SECONDS_TO_RESUME, "after a fault")
-                if export:
-                    export.join()
+                if exporting:
+                    exporting.join()
         strikes.await_safety()
-        _fill_up(cluster, strikes, hoard, hoard.list())
+        _fill_up(cluster, strikes, hoard, export())
         recorder.expect_progress(SECONDS_TO_RESUME, "once there is room again")
         hoard.discover(300)
-        hoard.list()
         load.finish()
+        hoard.list()
 
 
 def _fill_up(cluster, strikes, hoard, stored):
@@ -97,10 +94,12 @@ def _fill_up(cluster, strikes, hoard, stored):
 
     def expect_full(when):
         def said():
-            return str(strikes.job("frontier"))
+            result = cluster.commands.run("status")
+            return result.stdout + result.stderr
 
-        named = wait_until(lambda: "full" in said() and full.name in said(), SECONDS_TO_RESUME, 0.2)
-        recorder.claim("full-is-not-failed", named, f"{when}, status names {full.name}: {said()}")
+        named = wait_until(lambda: re.search(f"is full.*{full.name} has", said()), SECONDS_TO_RESUME, 0.2)
+        recorder.claim("full-is-not-failed", named, f"{when}, status names {full.name}: {named or said()}")
+        recorder.claim("full-is-not-failed", hoard.lease(), f"{when}, URLs are leased")
         hoard.complete(300, among=stored)
         taken = hoard.offer(100)
         recorder.claim("full-is-not-failed", not taken, f"{when}, new URLs are refused: {taken[:3]}")
