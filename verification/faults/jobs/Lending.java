@@ -22,7 +22,8 @@ import tessera.graph.GraphInput;
 /**
  * Writes a graph's vertices with a kernel that any worker may run. Each run leaves a file in the
  * directory --runs as it begins and ends. The first run of a partition that has a file "P.stalls"
- * there waits, part of the way through, for another run to begin or to end, as that file says.
+ * there waits for a rival run, as that file says: part of the way through, until the rival has
+ * reached its "begin" or its "end"; or if "late", until it begins, and again after the last line.
  *
  * <p>checker/references/lending.py works the lines out. Change the two together.
  */
@@ -64,7 +65,7 @@ public final class Lending implements Job {
                       run.linger();
                     }
                   });
-              run.mark("end");
+              run.end();
             });
 
     return controller -> {
@@ -81,30 +82,43 @@ public final class Lending implements Job {
     private final Path directory;
     private final int partition;
     private final String name;
-    private final boolean first;
+    private final String stall;
 
     Run(Path directory, int partition) {
       this.directory = directory;
       this.partition = partition;
       var worker = Pattern.compile("worker-\\d+").matcher(read(Path.of("/proc/self/cmdline")));
       name = partition + "." + (worker.find() ? worker.group() : "") + "." + System.nanoTime();
-      first = others("begin").isEmpty();
+      Path stalls = directory.resolve(partition + ".stalls");
+      stall = others("begin").isEmpty() && Files.exists(stalls) ? read(stalls) : "";
       mark("begin");
     }
 
     void linger() {
-      Path stalls = directory.resolve(partition + ".stalls");
-      String awaited = first && Files.exists(stalls) ? read(stalls) : "";
-      long deadline = System.nanoTime() + PATIENCE_NANOS;
-      while (!awaited.isEmpty() && others(awaited).isEmpty() && System.nanoTime() < deadline) {
-        LockSupport.parkNanos(2_000_000);
+      if (!stall.isEmpty()) {
+        awaitRival(stall.equals("end") ? "end" : "begin");
       }
-      if (!awaited.equals("end")) {
+      if (stall.isEmpty() || stall.equals("begin")) {
         LockSupport.parkNanos(RUN_NANOS);
       }
     }
 
-    void mark(String step) {
+    void end() {
+      if (stall.equals("late")) {
+        awaitRival("end");
+        LockSupport.parkNanos(2 * RUN_NANOS);
+      }
+      mark("end");
+    }
+
+    private void awaitRival(String step) {
+      long deadline = System.nanoTime() + PATIENCE_NANOS;
+      while (others(step).isEmpty() && System.nanoTime() < deadline) {
+        LockSupport.parkNanos(2_000_000);
+      }
+    }
+
+    private void mark(String step) {
       try {
         Files.createFile(directory.resolve(name + "." + step));
       } catch (IOException e) {

@@ -44,6 +44,8 @@ def successor_of_a_cut_off_cluster(setting):
         both.old.leader.kill()
         both.old.leader.start("unshare", "--mount", "sh", "-c", '"$0" "$1" "$2" "$3" "$4" && shift 4 && exec "$@"', *cut)
         both.go_on("after the old leader restarted")
+        both.on_old_machines("mkdir", both.store.state)
+        both.go_on("once the old cluster has an empty directory in place of its store")
         both.on_old_machines("umount", "--lazy", both.store.root)
         both.expect_fenced()
 

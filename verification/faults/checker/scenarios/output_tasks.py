@@ -6,7 +6,7 @@ from ..references.lending import Lending
 from ..strikes import KINDS, Strikes
 
 PARTITIONS = 15
-STALLS = 3
+STALLS = ("begin", "end", "late")
 CALM_JOBS = 2
 
 
@@ -20,7 +20,7 @@ def parts_written_twice(setting):
         for number in range(CALM_JOBS + len(KINDS)):
             reference = references[number % 2]
             (runs := setting.directory / f"runs-{number}").mkdir()
-            for partition, awaited in zip(draw.sample(range(PARTITIONS), STALLS), ("begin", "end", "begin")):
+            for partition, awaited in zip(draw.sample(range(PARTITIONS), len(STALLS)), STALLS):
                 (runs / f"{partition}.stalls").write_text(awaited)
             job = cluster.batch_job(files, f"lending-{number}", reference)
             if draw.random() < 0.3:
