@@ -43,6 +43,8 @@ class Hoard:
         self._count = 0
         # Each call goes to one of these, by its place among the addresses.
         self.gateways = range(len(addresses))
+        # Patience does not run out while no cluster is meant to answer.
+        self.served_since = 0
 
     def close(self):
         self._client.kill()
@@ -133,8 +135,8 @@ class Hoard:
         return answer if self._insist(answered) else None
 
     def _insist(self, attempt):
-        deadline = now() + SECONDS_TO_INSIST
-        while not (done := attempt()) and now() < deadline:
+        start = now()
+        while not (done := attempt()) and now() < max(start, self.served_since) + SECONDS_TO_INSIST:
             pass
         if not done:
             self._recorder.claim("progress", False, f"the frontier answers within {SECONDS_TO_INSIST} s")

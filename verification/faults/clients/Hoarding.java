@@ -69,7 +69,10 @@ public final class Hoarding {
       case "lease" -> {
         var wanted = GetParams.newBuilder().setCrawlID(CRAWL).setMaxQueues(8).setMaxUrlsPerQueue(1);
         var leased = new StringJoiner(" ");
-        gateways.at(gateway).getURLs(wanted.build()).forEachRemaining(it -> leased.add(it.getUrl()));
+        gateways
+            .at(gateway)
+            .getURLs(wanted.build())
+            .forEachRemaining(it -> leased.add(it.getUrl()));
         yield leased.toString();
       }
       case "delete" -> {

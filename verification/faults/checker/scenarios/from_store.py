@@ -1,6 +1,7 @@
 """A second cluster starts from the first one's store. Clients use both, and one history is judged."""
 
 import contextlib
+import math
 import random
 import shutil
 import threading
@@ -13,7 +14,7 @@ from ..disks import OwnDisk
 from ..faults import Faults, hold
 from ..hoard import Hoard
 from ..publishing import Editions
-from ..record import in_background, wait_until
+from ..record import in_background, now, wait_until
 from ..references.ledger import Ledger
 from ..references.pagerank import PageRank
 from ..traffic import Traffic
@@ -103,7 +104,7 @@ class Succession:
         shutil.rmtree(files.location("links"))
 
         make_frontier_credentials(credentials := setting.directory / "frontier")
-        old.commands.run("run", "frontier", "--detach", "--port", old.frontier_port, *frontier_options(credentials))
+        old.commands.run("run", "frontier", "--detach", "--partitions", 4, "--port", old.frontier_port, *frontier_options(credentials))
         addresses = [f"{each.host}:{old.frontier_port}" for each in old.controllers + self.new.controllers]
         self._hoard = Hoard(old.commands, setting.recorder, old.logs, addresses, credentials, setting.seed)
         stack.callback(self._hoard.close)
@@ -123,6 +124,7 @@ class Succession:
 
     def take_over(self):
         new, recorder = self.new, self._setting.recorder
+        self._hoard.served_since = math.inf
         new.commands.init(new.addresses, options=("--store", self.store.state, "--from-store"))
         new.__enter__()
         self._api.apis.append(new.commands.api())
@@ -130,7 +132,7 @@ class Succession:
         self._link.symlink_to(new.commands.cluster)
         listed = wait_until(lambda: new.commands.job("counters").get("state") == "running", SECONDS_TO_BEGIN, 1)
         recorder.claim("from-store", listed, "the successor's jobs go on by themselves")
-        self._hoard.gateways = range(6)
+        self._hoard.gateways, self._hoard.served_since = range(6), now()
         self._ledger.attach_again()
         self.go_on("in the successor")
 
