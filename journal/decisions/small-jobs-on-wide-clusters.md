@@ -7,8 +7,8 @@ Moves away from slow workers were 8 s of the first. This entry is about the rest
 
 | `rmat`, 1M links a worker | Seconds | Why |
 |---|--:|---|
-| Until the partitions are built | 9.4 | Six steps, each of which waited for a cold or stalled worker, and 3 s of a cold driver. 47 workers had had no idle time to warm up |
-| Building them | Over 4 | Every worker fetched 2,000 tiny pieces, through relays |
+| Until the partitions are built | 9.4 | Six steps, each of which waited for a cold or stalled worker, and 3 s of a cold driver. 47 workers had not warmed up |
+| Building them | Over 4 | Every worker fetched 4,000 tiny pieces, through relays |
 | 30 rounds | 15.9 | The median worker computed for 20 ms of 440. The rest was the longest stall that any host imposed |
 | Output and commit | 7.2 | 1,984 files, and each worker first loaded Hadoop's client |
 

@@ -31,6 +31,13 @@ public final class Streams {
   /** Many spare paths may fail at once, and their relays then have much to catch up on. */
   private static final int SPARE_UNREACHABLE_TICKS = 20 * Ticks.PER_SECOND;
 
+  /**
+   * On a grid, an acknowledgement waits so much longer for a message that can carry it, as in TCP.
+   * Neighbours write to each other in every round, and a packet of its own costs a small machine
+   * half a millisecond. See journal/decisions/small-jobs-on-wide-clusters.md.
+   */
+  private static final int GRID_ACKNOWLEDGEMENT_DELAY_TICKS = 5;
+
   /** Takes each message once. It then owns the payload. */
   @FunctionalInterface
   public interface Receiver {
@@ -45,6 +52,7 @@ public final class Streams {
   private final int self;
   private final Receiver receiver;
   private final NavigableMap<Integer, Stream> streams = new TreeMap<>();
+  private final int acknowledgementDelayTicks;
   private long payloadBytes;
 
   public Streams(Peers peers, EpochPlan plan, long epoch, int self, Receiver receiver) {
@@ -53,6 +61,7 @@ public final class Streams {
     this.epoch = epoch;
     this.self = self;
     this.receiver = receiver;
+    acknowledgementDelayTicks = plan.columns() > 1 ? GRID_ACKNOWLEDGEMENT_DELAY_TICKS : 0;
   }
 
   public void send(int member, EpochMessage message) {
@@ -160,11 +169,14 @@ public final class Streams {
     final Queue<Sent> unacknowledged = new ArrayDeque<>();
     long sent;
     boolean broken;
-    int stalledTicks;
+
+    /** Negative while the other end may still be delaying its acknowledgement. */
+    int stalledTicks = -acknowledgementDelayTicks;
 
     // Inwards. Every envelope that goes out tells how many have been received.
     long received;
     long told;
+    int untoldTicks;
     boolean sawResend;
     @Nullable Connection acknowledgeOn;
 
@@ -180,6 +192,7 @@ public final class Streams {
 
     Envelope envelope(long sequence, Optional<EpochMessage> body) {
       told = received;
+      untoldTicks = 0;
       return new Envelope(plan.job(), epoch, self, sequence, received, body);
     }
 
@@ -192,19 +205,21 @@ public final class Streams {
       int before = unacknowledged.size();
       while (!unacknowledged.isEmpty() && unacknowledged.element().sequence <= sequence) {
         unacknowledged.remove().payload.recycle();
-        stalledTicks = 0;
+        stalledTicks = -acknowledgementDelayTicks;
       }
       return unacknowledged.size() < before;
     }
 
     void tick() {
-      if (acknowledgeOn != null && (told < received || sawResend)) {
+      boolean isDue = told < received && ++untoldTicks > acknowledgementDelayTicks;
+      if (acknowledgeOn != null && (isDue || sawResend)) {
         acknowledge(acknowledgeOn);
         sawResend = false;
       }
       // The job never waits for a probe, so a late one is only a measurement.
-      if (unacknowledged.stream().anyMatch(each -> !(each.message instanceof EpochMessage.Probe))) {
-        peers.stalled(address, ++stalledTicks);
+      if (unacknowledged.stream().anyMatch(each -> !(each.message instanceof EpochMessage.Probe))
+          && ++stalledTicks > 0) {
+        peers.stalled(address, stalledTicks);
       }
       if (broken) {
         broken = false;

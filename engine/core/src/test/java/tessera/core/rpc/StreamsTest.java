@@ -22,28 +22,11 @@ import tessera.protocol.spi.Network.Connection;
 class StreamsTest {
   private static final long EPOCH = 7;
 
-  private final EpochPlan plan =
-      new EpochPlan(
-          1,
-          null,
-          ArgumentRules.CURRENT,
-          false,
-          Map.of(),
-          0,
-          "leader:1",
-          List.of(),
-          List.of(),
-          new int[0],
-          0,
-          1,
-          1,
-          1);
   private final List<EpochMessage> delivered = new ArrayList<>();
   private final FakeConnection live = new FakeConnection();
   private final FakeConnection dead = new FakeConnection();
   private final Peers peers = new Peers(new ImmediateScheduler(), new Unplugged(), null);
-  private final Streams streams =
-      new Streams(peers, plan, EPOCH, 0, (_, message, _) -> delivered.add(message));
+  private Streams streams = withColumns(1);
 
   @Test
   void onlyTheNextMessageOfThisEpochIsDelivered() {
@@ -71,6 +54,38 @@ class StreamsTest {
 
     streams.tick();
     assertThat(live.takeSent()).containsExactly(acknowledgement(1));
+  }
+
+  @Test
+  void onAGridAnAcknowledgementWaitsHalfASecondHoweverMuchComesMeanwhile() {
+    streams = withColumns(4);
+    for (long sequence = 1; sequence <= 6; sequence++) {
+      assertThat(live.takeSent()).isEmpty();
+      arrive(live, EPOCH, sequence);
+      streams.tick();
+    }
+
+    assertThat(live.takeSent()).containsExactly(acknowledgement(6));
+  }
+
+  private Streams withColumns(int columns) {
+    EpochPlan plan =
+        new EpochPlan(
+            1,
+            null,
+            ArgumentRules.CURRENT,
+            false,
+            Map.of(),
+            0,
+            "leader:1",
+            List.of(),
+            List.of(),
+            new int[0],
+            0,
+            1,
+            columns,
+            1);
+    return new Streams(peers, plan, EPOCH, 0, (_, message, _) -> delivered.add(message));
   }
 
   private void arrive(FakeConnection on, long epoch, long sequence) {
