@@ -21,6 +21,7 @@ Moves away from slow workers were 8 s of the first. This entry is about the rest
 | **A light job gets one partition for each 32 MiB of a worker's share,** above 128 workers. It must be a batch job on one graph of numbers, which only sends a few numbers along edges | 496 files and messages a worker, in place of 1,984. It costs a second, warm, start of the epoch. A death doubles one survivor's 20 ms |
 | **An idle executor loads Hadoop's client** after its first quiet second, and one whose job writes to HDFS does so as the job begins | A first write takes 0.5 processor seconds in place of 2.0. On two local one-core workers the output took 1.4 and 1.6 s, against 2.7 and 3.0 |
 | **Shortcuts open for each pair** that has moved an eighth of a window, and not to all peers at once | Sorted input is fetched from one to four workers, yet the median worker had 218 peers. With nothing to do, a VM with about 300 spent 13.4% of its core outside the job, and one with about 150 spent 10.1% |
+| **On a grid, a bare acknowledgement waits half a second** for a message to carry it. A silent path is noticed that much later | A worker sent one for most batches. On 144 simulated workers a round's 22 batches caused 12 to 24, and now none. The VMs' light rounds suggest half a millisecond for each, or a tenth of a round's processor time |
 
 None of these has been timed alone on real machines.
 
@@ -33,6 +34,7 @@ None of these has been timed alone on real machines.
 | Hadoop's classes in the start-up cache | 1.9 s in place of 2.3. Their initialisers take the time, and not their parsing |
 | No optimising compiler | A cold executor takes 3.2 processor seconds in place of 5.6 for this share. But it is started before its job is known, and a thread whose priority was lowered cannot be raised again without privileges |
 | That compiler's thresholds 25 to 400 times as high | 4.3 to 4.5, in single runs. Larger jobs [gain nothing](start-up.md), and the warm-up would compile less |
+| A warm-up that begins with generated numbers, so that a few idle seconds help | After 9 s of standing, a small job took 5.2, 6.3 and 5.4 s against 6.4, 5.5 and 5.8, on a busy machine. That shows no gain |
 | A tree of commands that follows the grid, with two levels | Not built. A command reached the median worker 20 ms after the first, and 23 sends in turn would take as long as the level that it saves |
 
 ## A round of the large job follows its bytes
