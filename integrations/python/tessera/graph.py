@@ -156,26 +156,26 @@ class Graph:
             vertex["columns"] = {name: float(value) if answer["types"][name] == "double" else value for name, value in vertex["columns"].items()}
         return vertex
 
-    def top(self, column: str, count: int = 10, columns: Sequence[str] = (), ascending: bool = False) -> Rows:
+    def top(self, column: str, count: int = 10, columns: Sequence[str] = (), ascending: bool = False, where: str | None = None) -> Rows:
         """Any number of vertices with the greatest values in a column, with any further ``columns``. NaN comes last."""
         names = [column, *([columns] if isinstance(columns, str) else columns)]
-        with self._exported(names, top=count or 1, ascending=ascending) as table:
+        with self._exported(names, top=count or 1, ascending=ascending, where=where) as table:
             rows = sorted((key, *(value if len(names) > 1 else [value])) for key, value in table.scan())
             rows.sort(key=lambda row: (1, 0) if math.isnan(row[1]) else (0, row[1] if ascending else -row[1]))
             return Rows(rows[:count], ["id", *names], table.info()["columns"])
 
-    def to_arrow(self, columns: str | Sequence[str] | None = None) -> Any:
-        """The ids and some columns, by default all, as a ``pyarrow.Table`` in no useful order."""
+    def to_arrow(self, columns: str | Sequence[str] | None = None, where: str | None = None) -> Any:
+        """The ids and some columns, by default all, as a ``pyarrow.Table`` in no useful order. ``where`` tests columns, in SQL."""
         _arrow.require("pyarrow")
         names = self.columns if columns is None else columns.split(",") if isinstance(columns, str) else list(columns)
-        with self._exported(names) as table:
+        with self._exported(names, where=where) as table:
             # The export has renamed those that differ only in case.
             return table.to_arrow().rename_columns(["id", *(name for name in names if name != "id")])
 
-    def to_pandas(self, columns: str | Sequence[str] | None = None) -> Any:
+    def to_pandas(self, columns: str | Sequence[str] | None = None, where: str | None = None) -> Any:
         """The same as a DataFrame."""
         _arrow.require("pandas")
-        return self.to_arrow(columns).to_pandas()
+        return self.to_arrow(columns, where).to_pandas()
 
     def info(self) -> dict:
         """Its ``vertices``, ``edges``, ``columns`` and more, as in ``tessera graph list --json``."""

@@ -77,6 +77,16 @@ class GraphTest(OnCluster):
         pages.drop()
         self.assertRaises(tessera.NotFound, pages.get, "http://c/")
 
+    def test_conditions_choose_vertices(self):
+        Path("ring").write_text("1 2\n2 1\n2 3\n3 1\n")
+        ring = self.cluster.graph("ring").load("ring").assign(spam="if(id == 3, 0.9, 0.1)").pagerank(into="pr", where="spam < 0.5")
+        self.assertEqual(ring.top("pr", 5, where="pr > 0"), [(1, 0.5), (2, 0.5)])
+        self.assertEqual(ring.top("pr", 5, where="spam > 1"), [])
+        if HAS_FRAMES:
+            self.assertEqual(ring.to_arrow("spam", where="pr <> pr").to_pylist(), [{"id": 3, "spam": 0.9}])
+            self.assertEqual(len(ring.to_pandas("spam", where="spam > 1")), 0)
+        ring.drop()
+
     def test_every_bundled_graph_job_is_a_method(self):
         Path("triangle").write_text("1 2\n2 3\n3 1\n")
         graph = self.cluster.graph("triangle").load("triangle").paths(source=1).cdlp().lcc().harmonic().kcore().leiden()

@@ -17,6 +17,7 @@ import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.Grouping;
 import tessera.formats.edges.LinkRules;
+import tessera.formats.expressions.Expression;
 import tessera.formats.records.ChosenColumns;
 import tessera.internal.AddedOptions;
 
@@ -257,6 +258,7 @@ public record GraphInput(
             Changes.from(options),
             new Kept(
                 source, List.of(), use == Use.SAVE ? List.of() : into(added), Optional.empty()));
+    input = input.withColumnsOfCondition();
     options.describe(
         "--columns", "SOURCE,TARGET[,WEIGHT], by name or position from 0. TARGET may be a list.");
     options.describe("--vertices", "Further vertices, one id a line.");
@@ -275,6 +277,47 @@ public record GraphInput(
         .choice("--by", "host", "domain")
         .map(by -> by.equals("host") ? pages.byHost() : pages.byDomain())
         .orElse(pages);
+  }
+
+  private GraphInput withColumnsOfCondition() {
+    return vertexCondition()
+        .map(VertexCondition::columnsOf)
+        .map(
+            columns ->
+                with(
+                    new Kept(
+                        kept.source(),
+                        columns,
+                        kept.into(),
+                        kept.target(),
+                        VertexCondition.MENTION)))
+        .orElse(this);
+  }
+
+  /**
+   * For the engine: {@code --where}, if it tests a kept graph's columns. With {@code --changes} it
+   * tests their records.
+   */
+  public Optional<Expression> vertexCondition() {
+    return edgeOptions
+        .links()
+        .reading()
+        .where()
+        .filter(_ -> keptName().isPresent() && changes.paths.isEmpty());
+  }
+
+  /** For the engine: with only the rules that apply to records and links. */
+  public GraphInput withoutVertexCondition() {
+    LinkRules.Reading given = edgeOptions.links().reading();
+    return vertexCondition().isEmpty()
+        ? this
+        : with(
+            new LinkRules.Reading(
+                Optional.empty(),
+                given.normalize(),
+                given.latestBy(),
+                given.redirects(),
+                given.redirectColumns()));
   }
 
   private static EdgeOptions.IdChoice idChoice(Options options) {
@@ -323,12 +366,12 @@ public record GraphInput(
    *     and otherwise NAME, NAME2 and so on
    */
   public GraphInput into(List<String> columns) {
-    return with(new Kept(kept.source(), kept.columns(), columns, kept.target()));
+    return with(new Kept(kept.source(), kept.columns(), columns, kept.target(), kept.mention()));
   }
 
   /** For the engine: has the cluster keep the loaded graph under a name. */
   public GraphInput keptAs(Optional<String> name) {
-    return with(new Kept(kept.source(), kept.columns(), kept.into(), name));
+    return with(new Kept(kept.source(), kept.columns(), kept.into(), name, kept.mention()));
   }
 
   /** The graph of registered domains, by the public suffix list. */
@@ -389,6 +432,10 @@ public record GraphInput(
             given.latestBy(),
             given.redirects(),
             given.redirectColumns());
+    return with(reading);
+  }
+
+  private GraphInput with(LinkRules.Reading reading) {
     return with(
         undirected,
         weighted,

@@ -3,6 +3,7 @@ package tessera.jobs.columns;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -13,11 +14,13 @@ import tessera.api.Job;
 import tessera.api.Kernel;
 import tessera.api.Options;
 import tessera.api.Output;
+import tessera.api.Partition;
 import tessera.api.Program;
 import tessera.api.Tables;
 import tessera.graph.Graph;
 import tessera.graph.GraphColumn;
 import tessera.graph.GraphInput;
+import tessera.graph.VertexCondition;
 import tessera.jobs.output.VertexOutput;
 
 /** Writes a line for each vertex of a kept graph: its id, and its values in some columns. */
@@ -55,10 +58,20 @@ public final class ExportColumns implements Job {
     if (count == 0 ? ascending : columns.isEmpty()) {
       throw new BadInputException(count == 0 ? "--ascending needs --top" : "--top needs --columns");
     }
+    options.describe(
+        "--where", "Only the vertices for which this SQL condition on columns is true.");
+    Optional<VertexCondition> where =
+        options
+            .optionalText("--where")
+            .map(text -> VertexCondition.declare(tables, graph, text, columns));
+    Function<Partition, IntStream> candidates =
+        partition ->
+            IntStream.range(0, partition.of(graph).size())
+                .filter(where.map(each -> each.in(partition)).orElse(_ -> true));
     Optional<Top> top =
         count == 0
             ? Optional.empty()
-            : Optional.of(new Top(tables, columns.getFirst(), count, ascending));
+            : Optional.of(new Top(tables, columns.getFirst(), candidates, count, ascending));
     Kernel<Top.Key> write =
         tables.kernel(
             "write",
@@ -66,7 +79,8 @@ public final class ExportColumns implements Job {
             (partition, last) ->
                 write(
                     partition.of(graph),
-                    top.map(some -> some.upTo(last, partition)),
+                    top.map(some -> some.upTo(last, partition))
+                        .or(() -> where.map(_ -> candidates.apply(partition).toArray())),
                     columns.stream().map(partition::of).toList(),
                     partition.of(output)));
     return controller ->

@@ -1,6 +1,7 @@
 package tessera.jobs.columns;
 
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import tessera.api.Aggregate;
@@ -39,12 +40,20 @@ final class Top {
 
   private final Graph graph;
   private final GraphColumn column;
+  private final Function<Partition, IntStream> candidates;
   private final long count;
   private final boolean ascending;
   private final Aggregate<long[]> counts;
   private final Kernel<Prefix> countDigits;
 
-  Top(Tables tables, GraphColumn column, long count, boolean ascending) {
+  /** {@code candidates} gives the indexes of the vertices that compete. */
+  Top(
+      Tables tables,
+      GraphColumn column,
+      Function<Partition, IntStream> candidates,
+      long count,
+      boolean ascending) {
+    this.candidates = candidates;
     graph = column.graph();
     this.column = column;
     this.count = count;
@@ -67,6 +76,10 @@ final class Top {
     for (int knownBits = 0; surplus > 0; knownBits += DIGIT_BITS) {
       controller.pass(countDigits, new Prefix(last, knownBits));
       long[] found = controller.get(counts).orElseThrow();
+      surplus = knownBits == 0 ? Arrays.stream(found).sum() - count : surplus;
+      if (surplus <= 0) {
+        break;
+      }
       int digit = DIGITS - 1;
       while (found[digit] <= surplus) {
         surplus -= found[digit--];
@@ -80,7 +93,8 @@ final class Top {
   int[] upTo(Key last, Partition partition) {
     IntToLongFunction values = valueKeys(partition);
     IntToLongFunction ids = idKeys(partition);
-    return IntStream.range(0, partition.of(graph).size())
+    return candidates
+        .apply(partition)
         .filter(
             index -> {
               int order = Long.compareUnsigned(values.applyAsLong(index), last.value);
@@ -97,15 +111,18 @@ final class Top {
     long unknown = -1L >>> (prefix.knownBits % Long.SIZE);
     int shift = Long.bitCount(unknown) - DIGIT_BITS;
     long[] found = new long[DIGITS];
-    for (int index = partition.of(graph).size() - 1; index >= 0; index--) {
-      long value = values.applyAsLong(index);
-      if (inId ? value == prefix.key.value : (value | unknown) == prefix.key.value) {
-        long half = inId ? ids.applyAsLong(index) : value;
-        if (!inId || (half | unknown) == prefix.key.id) {
-          found[(int) (half >>> shift) & (DIGITS - 1)]++;
-        }
-      }
-    }
+    candidates
+        .apply(partition)
+        .forEach(
+            index -> {
+              long value = values.applyAsLong(index);
+              if (inId ? value == prefix.key.value : (value | unknown) == prefix.key.value) {
+                long half = inId ? ids.applyAsLong(index) : value;
+                if (!inId || (half | unknown) == prefix.key.id) {
+                  found[(int) (half >>> shift) & (DIGITS - 1)]++;
+                }
+              }
+            });
     partition.update(counts, found);
   }
 

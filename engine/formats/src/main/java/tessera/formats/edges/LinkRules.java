@@ -84,7 +84,9 @@ public record LinkRules(Reading reading, Shaping shaping) {
 
   /** Reads their options. */
   public static LinkRules from(Options options) {
-    options.describe("--where", "Keeps the records for which this SQL condition is true.");
+    options.describe(
+        "--where",
+        "Keeps the records for which this SQL condition is true; of --graph, the vertices.");
     options.describe(
         "--normalize", "Merges the spellings of a URL, and drops links to what is none.");
     options.describe(

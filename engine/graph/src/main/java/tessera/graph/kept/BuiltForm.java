@@ -54,13 +54,14 @@ final class BuiltForm {
     this.results = results;
   }
 
-  Reuse reuseOf(KeptGraph kept, int partitions) {
+  Reuse reuseOf(KeptGraph kept, int partitions, boolean allVertices) {
     Optional<Whole> whole = kept.built();
     if (whole.isEmpty() || !takesSavedRowsAsTheyAre(kept)) {
       return Reuse.NOTHING;
     }
     boolean relative = whole.get().relativeWeights;
-    return kept.summaries.size() == partitions
+    return allVertices
+            && kept.summaries.size() == partitions
             && (input.use() == GraphInput.Use.SEND_ALONG || input.use() == GraphInput.Use.VERTICES)
             && !input.undirected()
             && input.weighted() == relative

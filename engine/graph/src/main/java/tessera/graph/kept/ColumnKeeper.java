@@ -2,6 +2,7 @@ package tessera.graph.kept;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -90,11 +91,29 @@ final class ColumnKeeper implements Keeper {
         index = written.hasLine.nextClearBit(index + 1)) {
       values[index] = kind == Column.Type.ID ? vertices.id(index) : none;
     }
+    if (!graph.isSubgraph()) {
+      return ColumnParts.write(asSaved(values, kind), /* lasting= */ true, vertices, part);
+    }
+    ColumnParts.Values withOthers =
+        ids -> {
+          int[] indexes = new int[ids.length];
+          vertices.indexesOf(ids, ids.length, indexes);
+          long[] all = new long[ids.length];
+          Arrays.setAll(
+              all,
+              at ->
+                  indexes[at] >= 0 ? values[indexes[at]] : kind == Column.Type.ID ? ids[at] : none);
+          return asSaved(all, kind);
+        };
+    return ColumnParts.writeAll(graph, partition, withOthers, thread, part);
+  }
+
+  private long[] asSaved(long[] values, Column.Type kind) throws IOException {
     if (kind == Column.Type.ID && graph.renumbering.isPresent()) {
-      // Without changes, the load has numbered just the vertices, so an id is a position.
+      // Without changes, the load has numbered just the kept vertices, so an id is a position.
       graph.source().order.toIds(values);
     }
-    return ColumnParts.write(values, /* lasting= */ true, vertices, part);
+    return values;
   }
 
   private final class ColumnLines extends Lines implements VertexLines {

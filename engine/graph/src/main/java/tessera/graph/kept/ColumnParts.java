@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import tessera.api.Column;
@@ -21,6 +22,7 @@ import tessera.core.kernel.kept.KeptReader;
 import tessera.core.step.KeptInput;
 import tessera.core.step.TaskThread;
 import tessera.core.table.dense.DenseKeys;
+import tessera.graph.rows.Extent;
 import tessera.protocol.Wire;
 
 /**
@@ -65,6 +67,55 @@ final class ColumnParts {
     return Wire.encode(Summary.class, new Summary(values.length == 0 ? 0 : vertices.id(0)));
   }
 
+  /**
+   * The same for a job on a subgraph. The part has a value for each of the kept graph's vertices in
+   * the partition's range of ids.
+   *
+   * @param valuesOf gives those of some ids of this job
+   */
+  static byte[] writeAll(
+      KeptGraphTable.Attached graph,
+      int partition,
+      Values valuesOf,
+      TaskThread thread,
+      Keeper.Segments part)
+      throws IOException {
+    VertexOrder order = graph.source().order;
+    LongUnaryOperator idOf = graph.renumbering.orElse(LongUnaryOperator.identity());
+    OptionalLong first = OptionalLong.empty();
+    for (Extent range : graph.idsOf(partition).stream().toList()) {
+      for (VertexOrder.Placed block : blocksIn(order, idOf, range.first(), range.last())) {
+        thread.checkAborted();
+        long[] ids =
+            Arrays.stream(order.idsOf(block))
+                .map(idOf)
+                .filter(
+                    id ->
+                        Long.compareUnsigned(id - range.first(), range.last() - range.first()) <= 0)
+                .toArray();
+        first = first.isPresent() ? first : Arrays.stream(ids).findFirst();
+        encode(LongBuffer.wrap(valuesOf.of(ids)), part);
+      }
+    }
+    return Wire.encode(Summary.class, new Summary(first.orElse(0)));
+  }
+
+  @FunctionalInterface
+  interface Values {
+    long[] of(long[] ids) throws IOException;
+  }
+
+  /** Those that may have vertices whose ids in this job lie in a range. */
+  private static List<VertexOrder.Placed> blocksIn(
+      VertexOrder order, LongUnaryOperator idOf, long first, long last) {
+    return order.blocks.stream()
+        .filter(
+            each ->
+                Long.compareUnsigned(idOf.applyAsLong(each.block().last()), first) >= 0
+                    && Long.compareUnsigned(idOf.applyAsLong(each.block().first()), last) <= 0)
+        .toList();
+  }
+
   private static void encode(LongBuffer values, OutputStream out) throws IOException {
     ByteBuffer bytes =
         ByteBuffer.allocate(Long.BYTES * Math.min(values.remaining(), 1 << 13))
@@ -88,18 +139,9 @@ final class ColumnParts {
     long[] values = new long[vertices.count()];
     BitSet found = new BitSet(values.length);
     List<VertexOrder.Placed> blocks =
-        kept.order.blocks.stream()
-            .filter(
-                each ->
-                    values.length > 0
-                        && Long.compareUnsigned(
-                                idOf.applyAsLong(each.block().last()), vertices.id(0))
-                            >= 0
-                        && Long.compareUnsigned(
-                                idOf.applyAsLong(each.block().first()),
-                                vertices.id(values.length - 1))
-                            <= 0)
-            .toList();
+        values.length == 0
+            ? List.of()
+            : blocksIn(kept.order, idOf, vertices.id(0), vertices.id(values.length - 1));
     var in =
         new DataInputStream(
             open(
@@ -146,7 +188,7 @@ final class ColumnParts {
   }
 
   /** A column's bytes, from the value at a position on. */
-  private static InputStream open(KeptGraph kept, String column, long position) {
+  static InputStream open(KeptGraph kept, String column, long position) {
     List<Supplier<InputStream>> streams = new ArrayList<>();
     long start = 0;
     for (KeptInput.Part part : partsInOrder(kept, column)) {

@@ -8,6 +8,8 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.FileStore;
+import tessera.formats.expressions.Expression;
+import tessera.graph.load.Subgraph;
 import tessera.graph.saved.PartFiles;
 import tessera.internal.volume.Mounts;
 
@@ -15,12 +17,16 @@ import tessera.internal.volume.Mounts;
  * A job's store, in which one more directory is a kept graph. Changes and the like are in the
  * others.
  */
-final class KeptFiles extends PartFiles {
+final class KeptFiles extends PartFiles implements Subgraph.Store {
+  /** Present if the job has a condition on the vertices. */
+  final Optional<VertexSelection> selection;
+
   private final FileStore others;
   private volatile @Nullable KeptGraph graph;
 
-  KeptFiles(String directory, FileStore others) {
+  KeptFiles(String directory, FileStore others, Optional<Expression> condition) {
     super(directory);
+    selection = condition.map(each -> new VertexSelection(each, this::shown));
     this.others = others;
   }
 
@@ -31,6 +37,11 @@ final class KeptFiles extends PartFiles {
 
   KeptGraph shown() {
     return Objects.requireNonNull(graph, "the kept graph has not been opened");
+  }
+
+  @Override
+  public Subgraph subgraph() {
+    return selection.isPresent() ? selection.get() : Subgraph.WHOLE;
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -34,6 +34,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.kept.BuiltForm.Reuse;
 import tessera.graph.names.AnyIdGraphTable;
 import tessera.graph.names.LoadResults;
+import tessera.graph.rows.Extent;
 import tessera.protocol.Failure;
 import tessera.protocol.HotKey;
 import tessera.protocol.Placement;
@@ -60,6 +61,7 @@ public final class KeptGraphTable implements KernelInput {
   private final GraphInput input;
   private final KeptFiles files;
   private final AnyIdGraphTable table;
+  private final LoadResults results;
   private final BuiltForm built;
   private volatile ShardReader.@Nullable Nodes nodes;
   private volatile @Nullable Attached attached;
@@ -67,14 +69,18 @@ public final class KeptGraphTable implements KernelInput {
   private volatile boolean keepsNumbers;
 
   /**
-   * @param tableOf makes the table within, for the store that it is to read
+   * @param tableOf makes the table within, for the input and the store that it is to read
    */
   public KeptGraphTable(
-      GraphInput input, FileStore store, Function<FileStore, AnyIdGraphTable> tableOf) {
-    this.input = input;
-    files = new KeptFiles(input.location(), store);
-    table = tableOf.apply(input.keptName().isPresent() ? files : store);
-    built = new BuiltForm(input, new LoadResults(table));
+      GraphInput whole,
+      FileStore store,
+      BiFunction<GraphInput, FileStore, AnyIdGraphTable> tableOf) {
+    input = whole.withoutVertexCondition();
+    files = new KeptFiles(input.location(), store, whole.vertexCondition());
+    table = tableOf.apply(input, input.keptName().isPresent() ? files : store);
+    results = new LoadResults(table);
+    built = new BuiltForm(input, results);
+    files.selection.ifPresent(selection -> selection.define(results.edges().runner()));
   }
 
   /** Whether the vertices of a kept graph have names. */
@@ -91,7 +97,8 @@ public final class KeptGraphTable implements KernelInput {
     Reuse possible =
         source.isEmpty()
             ? Reuse.NOTHING
-            : built.reuseOf(files.shown(), steps.placement().partitions());
+            : built.reuseOf(
+                files.shown(), steps.placement().partitions(), files.selection.isEmpty());
     Reuse reuse = first.map(Recorded::reuse).orElse(possible);
     if (reuse.compareTo(possible) > 0) {
       throw new Failure.Expected(
@@ -112,6 +119,7 @@ public final class KeptGraphTable implements KernelInput {
     if (input.kept().target().isPresent()) {
       steps.tagged(LOADED_STEP).run(Wire.encode(Loaded.class, found), Map.of());
     } else if (input.kept().writes()
+        && files.selection.isEmpty()
         && found.counts().getOrDefault("vertices", 0L) != files.shown().order.count()) {
       throw new BadInputException(
           "--into needs the kept graph's own vertices, which this job's options alter");
@@ -205,7 +213,7 @@ public final class KeptGraphTable implements KernelInput {
 
   @Override
   public long bytes() {
-    return table.bytes();
+    return table.bytes() + files.selection.map(VertexSelection::bytes).orElse(0L);
   }
 
   /** The loaded graph on one worker, for one epoch. */
@@ -261,6 +269,15 @@ public final class KeptGraphTable implements KernelInput {
 
     DenseKeys verticesOf(int partition) {
       return table.keys().orElseThrow().keysOf(partition);
+    }
+
+    /** Whether a condition has left vertices of the kept graph out. */
+    boolean isSubgraph() {
+      return files.selection.isPresent();
+    }
+
+    Optional<Extent> idsOf(int partition) {
+      return results.edges().idsOf(partition);
     }
 
     /** Only if the graph was read from a kept one. */

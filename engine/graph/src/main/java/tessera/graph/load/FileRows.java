@@ -72,6 +72,7 @@ public final class FileRows implements RowSource {
 
   @Override
   public Scanned scan(Stages stages) throws IOException {
+    files.subgraph().distribute(stages);
     ScanStage listed = ScanStage.first(stages, kind, command(), files);
     if (kind.equals(WHOLE_INPUT)
         && input.use() == GraphInput.Use.SEND_ALONG
@@ -91,6 +92,7 @@ public final class FileRows implements RowSource {
 
   @Override
   public List<RowStage> again(Stages stages, byte[] recorded) throws IOException {
+    files.subgraph().distribute(stages);
     Recorded first = Wire.decode(Recorded.class, recorded);
     Scan scan = Scan.listAgain(files, first.fingerprint, input.location());
     Stage stage =
@@ -146,7 +148,7 @@ public final class FileRows implements RowSource {
 
   private ScanStage.Reader readerInto(
       Task task, RowWriter writer, FirstPass first, Function<SplitRead, EdgeReader> readers) {
-    RowSink saved = renumber.apply(task, writer::addRows);
+    RowSink saved = files.subgraph().filter(renumber.apply(task, writer::addRows));
     return new ScanStage.Reader() {
       @Override
       public SplitRead.Outcome read(SplitRead split) throws IOException {

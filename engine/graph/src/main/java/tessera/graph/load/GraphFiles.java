@@ -86,6 +86,11 @@ public record GraphFiles(
     return manifest.get();
   }
 
+  /** The part of that graph which is loaded. */
+  Subgraph subgraph() {
+    return store instanceof Subgraph.Store some ? some.subgraph() : Subgraph.WHOLE;
+  }
+
   /** The same edges, or the same saved graph, with no vertices or changes. */
   public GraphFiles edgesAlone() {
     return new GraphFiles(

@@ -42,6 +42,7 @@ import tessera.graph.layout.LocalGraph;
 import tessera.graph.layout.Vertices;
 import tessera.graph.links.RowShaper;
 import tessera.graph.load.Loader.Command;
+import tessera.graph.rows.Extent;
 import tessera.graph.rows.RowLimits;
 import tessera.graph.rows.RowOutput;
 import tessera.graph.rows.RowWriter;
@@ -319,6 +320,15 @@ public final class GraphTable implements KernelInput, KeyRanges {
   @Override
   public long undividedBytes(int partition) {
     return local().hubBytes(local().partition(partition));
+  }
+
+  /** The ids that a partition has or would have, if there are any. */
+  public Optional<Extent> idsOf(int partition) {
+    var ranges = local().ranges();
+    int range = ranges.rangeOfPartition(partition);
+    return range < 0
+        ? Optional.empty()
+        : Optional.of(new Extent(ranges.starts()[range], ranges.last(range)));
   }
 
   @Override

@@ -2,7 +2,7 @@ package tessera.graph.provider;
 
 import java.io.IOException;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import tessera.api.BadInputException;
 import tessera.api.Input;
@@ -26,7 +26,6 @@ import tessera.graph.kept.ColumnTable;
 import tessera.graph.kept.KeptGraphTable;
 import tessera.graph.layout.BlockSizes;
 import tessera.graph.load.GraphTable;
-import tessera.graph.load.RowSource;
 import tessera.graph.names.AnyIdGraphTable;
 import tessera.graph.values.EdgeTextTable;
 import tessera.graph.values.ValueTable;
@@ -72,14 +71,19 @@ public final class GraphProvider implements InputProvider {
       LocalFiles localFiles,
       long tableBytesPerVertex,
       Supplier<Optional<Partitioning>> fixedRanges) {
-    Function<RowSource, GraphTable> numeric =
-        rows ->
-            new GraphTable(graph, whole, rows, BlockSizes.DEFAULT, localFiles, tableBytesPerVertex)
-                .withRanges(fixedRanges);
-    Function<FileStore, AnyIdGraphTable> table =
-        store -> new AnyIdGraphTable(graph, whole, store, localFiles, numeric);
+    BiFunction<GraphInput, FileStore, AnyIdGraphTable> table =
+        (input, store) ->
+            new AnyIdGraphTable(
+                graph,
+                input,
+                store,
+                localFiles,
+                rows ->
+                    new GraphTable(
+                            graph, input, rows, BlockSizes.DEFAULT, localFiles, tableBytesPerVertex)
+                        .withRanges(fixedRanges));
     return whole.kept().equals(Kept.NONE)
-        ? table.apply(files)
+        ? table.apply(whole, files)
         : new KeptGraphTable(whole, files, table);
   }
 

@@ -75,6 +75,10 @@ public final class Import implements Job {
       throw new BadInputException(
           "--by makes another graph, so give it a name of its own with --keep");
     }
+    if (input.vertexCondition().isPresent() && input.kept().target().equals(input.keptName())) {
+      throw new BadInputException(
+          "--where without --changes drops vertices of the graph itself, so give the result a name of its own with --keep");
+    }
     if (input.undirected() || (grouped && hasOutput)) {
       throw new BadInputException(
           "a saved graph holds pages and their links as they are; give --undirected and --by to the"
