@@ -90,6 +90,13 @@ final class FilesByScheme implements FileStore {
     }
   }
 
+  @Override
+  public void loadLibrariesFor(String location) {
+    if (usedHdfs == null && scheme(location).equals("hdfs")) {
+      var _ = Storage.warmUpHdfs();
+    }
+  }
+
   /** Where the mount table puts a location. Any other location is its own. */
   private static String unmounted(String location) throws IOException {
     String target = scheme(location).equals("viewfs") ? hadoop().resolveLinks(location) : location;

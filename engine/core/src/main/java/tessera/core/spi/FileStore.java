@@ -113,6 +113,12 @@ public interface FileStore {
    */
   default void prepare(String location) {}
 
+  /**
+   * The same for one that is needed only later. It does not connect, since a call that nobody
+   * awaits must not use up the one chance to give up on a silent store.
+   */
+  default void loadLibrariesFor(String location) {}
+
   /** Makes a directory and its parents, durably. It may exist already. */
   void makeDirectory(String directory) throws IOException;
 

@@ -64,7 +64,8 @@ public record CachedInputs(
         earlier.isPresent() ? earlier.get().job : Declarations.of(plan, environment.jobs());
     checkSameDirectories(job, plan, environment);
     job.allOutputs().forEach(output -> environment.output().prepare(output.format()));
-    job.declaredOutput().ifPresent(output -> environment.files().prepare(output.location()));
+    job.declaredOutput()
+        .ifPresent(output -> environment.files().loadLibrariesFor(output.location()));
     LocalFiles localFiles = new LocalFiles(environment);
     InputSaving saving = new InputSaving(job, plan, environment);
     List<KernelInput> inputs =
