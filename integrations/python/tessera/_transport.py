@@ -54,7 +54,8 @@ class Transport:
     So every request must be safe to repeat. Safe for any number of threads.
     """
 
-    def __init__(self, directory: Path, timeout: float, progress: bool | None = None):
+    def __init__(self, directory: Path, timeout: float, progress: bool | None = None, any_owner: bool = False):
+        self._any_owner = any_owner
         self.timeout = timeout
         self.progress = progress
         self._credentials = directory / "credentials"
@@ -74,6 +75,8 @@ class Transport:
         return self._request("GET" if body is None else "POST", path, body, False, timeout)
 
     def change(self, method: str, path: str, body: Any = None) -> Any:
+        if self._any_owner:
+            path += ("&" if "?" in path else "?") + "any_owner=true"
         return self._request(method, path, body, True, None)
 
     def is_local(self) -> bool:

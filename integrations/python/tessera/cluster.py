@@ -30,6 +30,7 @@ class Cluster:
         do in a terminal or a notebook
     :param staging: a directory or URI that the cluster can read, for frames that are given to jobs.
         A cluster on this machine needs none
+    :param any_owner: also cancel, drop and replace what other credentials own
     """
 
     def __init__(
@@ -38,9 +39,10 @@ class Cluster:
         timeout: float = 60,
         progress: bool | None = None,
         staging: str | os.PathLike | None = None,
+        any_owner: bool = False,
     ):
         self._staging = None if staging is None else _text(staging)
-        self._transport = Transport(Path(directory).absolute(), timeout, progress)
+        self._transport = Transport(Path(directory).absolute(), timeout, progress, any_owner)
 
     def run(
         self,

@@ -31,7 +31,8 @@ class Sharing:
         jar = commands.own_jar(logs.parent)
         self._editions = Editions(commands, recorder, logs, jar, job_options)
         self._apis = {
-            role: commands.grant(role, logs.parent / role).api()
+            # Under the administrator's name, since both publish one table in turn.
+            role: commands.grant(role, logs.parent / role, "--name", "nodes").api()
             for role in ("read", "update", "submit")
         }
         self._stopping = threading.Event()

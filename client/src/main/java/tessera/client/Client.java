@@ -38,6 +38,12 @@ public abstract class Client implements AutoCloseable {
   /** The same connection with another limit on each request. Closing either closes both. */
   public abstract Client withTimeout(Duration limit);
 
+  /**
+   * The same connection, through which jobs, tables and graphs that other credentials own can be
+   * cancelled, dropped and replaced, as with {@code --any-owner}.
+   */
+  public abstract Client anyOwner();
+
   /** Submits a bundled job with its options, written as for {@code tessera run}. */
   public final JobHandle run(String job, String... options) {
     return run(new JobRequest(job, options));

@@ -11,6 +11,7 @@ import tessera.protocol.KeptInfo;
  * @param bytes of one copy, without the columns
  * @param copies the fewest good copies that any part has; 0 if it cannot be read
  * @param columns in the order of their names
+ * @param owner the name of the credentials that own it, or empty
  */
 public record KeptGraph(
     String name,
@@ -20,13 +21,14 @@ public record KeptGraph(
     long edges,
     long bytes,
     int copies,
-    List<Column> columns) {
+    List<Column> columns,
+    String owner) {
   /**
    * One column.
    *
    * @param type {@code double}, an integer type such as {@code int64}, or {@code id} for vertices
    */
-  public record Column(String name, String type, long version, String job, int copies) {}
+  public record Column(String name, String type, long version, String job, int copies, String owner) {}
 
   static KeptGraph of(KeptInfo info) {
     KeptInfo.Piece base = info.base();
@@ -41,7 +43,8 @@ public record KeptGraph(
         info.columns().stream()
             .map(
                 each ->
-                    new Column(each.name(), each.type(), each.version(), each.job(), each.copies()))
-            .toList());
+                    new Column(each.name(), each.type(), each.version(), each.job(), each.copies(), each.owner()))
+            .toList(),
+        base.owner());
   }
 }

@@ -54,6 +54,7 @@ public final class ProtocolClient extends Client {
   private final Runnable release;
   final Duration timeout;
   private final LeaderConnection.@Nullable Caller onBehalfOf;
+  private final boolean anyOwner;
 
   private ProtocolClient(
       ClusterDirectory cluster,
@@ -61,7 +62,9 @@ public final class ProtocolClient extends Client {
       Executor callbacks,
       Runnable release,
       Duration timeout,
-      LeaderConnection.@Nullable Caller onBehalfOf) {
+      LeaderConnection.@Nullable Caller onBehalfOf,
+      boolean anyOwner) {
+    this.anyOwner = anyOwner;
     this.onBehalfOf = onBehalfOf;
     this.cluster = cluster;
     this.leader = leader;
@@ -102,12 +105,17 @@ public final class ProtocolClient extends Client {
     Executor callbacks =
         new ThreadPoolExecutor(0, 1, 10, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), daemon);
     LeaderConnection leader = new LeaderConnection(cluster.controllers(), scheduler, network);
-    return new ProtocolClient(cluster, leader, callbacks, release, DEFAULT_TIMEOUT, null);
+    return new ProtocolClient(cluster, leader, callbacks, release, DEFAULT_TIMEOUT, null, false);
   }
 
   @Override
   public ProtocolClient withTimeout(Duration limit) {
-    return new ProtocolClient(cluster, leader, callbacks, release, limit, onBehalfOf);
+    return new ProtocolClient(cluster, leader, callbacks, release, limit, onBehalfOf, anyOwner);
+  }
+
+  @Override
+  public ProtocolClient anyOwner() {
+    return new ProtocolClient(cluster, leader, callbacks, release, timeout, onBehalfOf, true);
   }
 
   /**
@@ -123,13 +131,13 @@ public final class ProtocolClient extends Client {
         callbacks,
         release,
         timeout,
-        new LeaderConnection.Caller(client, isWaiting));
+        new LeaderConnection.Caller(client, isWaiting), anyOwner);
   }
 
   /** The same connection, for a caller of ours. Nothing more is sent once that stops waiting. */
   public ProtocolClient onlyWhile(BooleanSupplier isWaiting) {
     return new ProtocolClient(
-        cluster, leader, callbacks, release, timeout, new LeaderConnection.Caller(null, isWaiting));
+        cluster, leader, callbacks, release, timeout, new LeaderConnection.Caller(null, isWaiting), anyOwner);
   }
 
   @Override
@@ -439,12 +447,12 @@ public final class ProtocolClient extends Client {
   /** Any request, without waiting for its reply. */
   public CompletableFuture<Reply> send(Request request) {
     return leader
-        .ask(request, timeout, onBehalfOf)
+        .ask(request, anyOwner, timeout, onBehalfOf)
         .whenCompleteAsync((result, failure) -> {}, callbacks);
   }
 
   Reply ask(Request request) {
-    return await(leader.ask(request, timeout, onBehalfOf));
+    return await(leader.ask(request, anyOwner, timeout, onBehalfOf));
   }
 
   @Override

@@ -60,6 +60,11 @@ public final class TableSnapshot extends TableLookups {
     return info.endsInList();
   }
 
+  /** The name of the credentials that own the table, or empty. */
+  public String owner() {
+    return info.owner();
+  }
+
   /** The name of the job that published these rows. */
   public String job() {
     return info.job();

@@ -29,6 +29,9 @@ record HttpRoute(
   /** The cost of one that may take megabytes, or milliseconds of the leader's time. */
   static final int HEAVY = 16;
 
+  /** A parameter of every endpoint that changes something. */
+  static final String ANY_OWNER = "any_owner";
+
   /** One that answers with JSON. */
   HttpRoute(
       String method,
@@ -50,13 +53,17 @@ record HttpRoute(
   void check(Map<String, List<String>> query) {
     for (Map.Entry<String, List<String>> given : query.entrySet()) {
       String name = given.getKey();
-      if (!parameters.contains(name)) {
+      if (!parameters.contains(name) && !(name.equals(ANY_OWNER) && changes())) {
         throw ApiException.badRequest("unknown parameter \"" + name + "\"; expected " + parameters);
       }
       if (given.getValue().size() > 1) {
         throw ApiException.badRequest("the parameter " + name + " is given twice");
       }
     }
+  }
+
+  private boolean changes() {
+    return role != Role.READ && !method.equals("GET");
   }
 
   /** The segments in the places of the stars, if the path matches. */

@@ -209,7 +209,7 @@ record Router(
       }
       ApiRequest request =
           new ApiRequest(
-              leader,
+              isForAnyOwner(uri) ? leader.anyOwner() : leader,
               credentials.revoked(),
               names,
               route.match(path).orElseThrow(),
@@ -219,6 +219,14 @@ record Router(
     } finally {
       openRequests.release(peer.serial(), cost);
     }
+  }
+
+  private static boolean isForAnyOwner(QueryStringDecoder uri) {
+    String given = uri.parameters().getOrDefault(HttpRoute.ANY_OWNER, List.of("false")).getFirst();
+    if (!given.matches("true|false")) {
+      throw ApiException.badRequest(HttpRoute.ANY_OWNER + " must be true or false");
+    }
+    return given.equals("true");
   }
 
   /** What this controller knows, so that it needs no leader. */

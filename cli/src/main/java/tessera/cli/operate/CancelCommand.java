@@ -4,7 +4,9 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
+import tessera.cli.command.AnyOwnerOption;
 import tessera.cli.command.ClusterAction;
 import tessera.cli.command.CommandFailure;
 import tessera.cli.command.Exit;
@@ -21,12 +23,14 @@ public final class CancelCommand extends ClusterAction {
   @Parameters(paramLabel = "NAME", description = "The job's name.")
   String job;
 
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+
   @Override
   protected void perform(ProtocolClient client) {
     Status status = client.status();
     // A job that is still being admitted has the id 0.
     Optional<Status.Job> recorded = status.job(job).filter(each -> each.id() != 0);
-    client.cancel(job);
+    anyOwner.applyTo(client).cancel(job);
     boolean allHadStopped =
         status.jobs().stream().allMatch(each -> !each.name().equals(job) || each.state().stopped());
     if (recorded.isPresent() && allHadStopped) {

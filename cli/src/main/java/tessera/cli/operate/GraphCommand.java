@@ -18,11 +18,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
+import tessera.cli.command.AnyOwnerOption;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Json;
 import tessera.cli.command.Numbers;
 import tessera.cli.run.RunCommand;
 import tessera.client.Client;
+import tessera.cli.status.StatusText;
 import tessera.client.ProtocolClient;
 import tessera.graph.kept.VertexQuery;
 import tessera.protocol.KeptInfo;
@@ -119,6 +121,7 @@ public final class GraphCommand {
   private static Json withPiece(Json json, KeptInfo graph, KeptInfo.Piece piece) {
     return json.put("version", piece.version())
         .put("job", piece.job())
+        .put("owner", piece.owner())
         .put("kept", timeOf(piece))
         .put("bytes", piece.bytes())
         .put("copies", piece.copies())
@@ -169,7 +172,7 @@ public final class GraphCommand {
             .filter(_ -> piece.copies() == 0)
             .map(time -> "; \"graph rollback\" goes back to the store's copy, of " + time)
             .orElse("");
-    return "version %d, from job %s at %s, %s, %s%s%s"
+    return "version %d, from job %s at %s, %s, %s%s%s%s"
         .formatted(
             piece.version(),
             piece.job(),
@@ -177,6 +180,7 @@ public final class GraphCommand {
             Numbers.bytes(piece.bytes()),
             copies,
             store,
+            StatusText.ownedBy(piece.owner()),
             older);
   }
 
@@ -257,12 +261,14 @@ public final class GraphCommand {
     @Option(names = "--columns", paramLabel = "A,B", description = "Removes only these columns.")
     @Nullable String columns;
 
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+
     @Override
     void run(ProtocolClient client) {
       if (columns == null) {
-        client.dropGraph(name);
+        anyOwner.applyTo(client).dropGraph(name);
       } else {
-        client.dropColumns(name, List.of(columns.split(",", -1)));
+        anyOwner.applyTo(client).dropColumns(name, List.of(columns.split(",", -1)));
       }
     }
   }
@@ -274,9 +280,11 @@ public final class GraphCommand {
     @Parameters(paramLabel = "NAME", description = "The graph's name.")
     String name;
 
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+
     @Override
     void run(ProtocolClient client) {
-      print(client.rollBackGraph(name));
+      print(anyOwner.applyTo(client).rollBackGraph(name));
     }
   }
 

@@ -10,15 +10,18 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.api.Output;
 import tessera.api.Row;
+import tessera.cli.command.AnyOwnerOption;
 import tessera.cli.command.Numbers;
 import tessera.cli.command.Terminal;
 import tessera.cli.operate.TableCommand.Subcommand;
 import tessera.cli.status.StatusJson;
+import tessera.cli.status.StatusText;
 import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.client.TableSnapshot;
@@ -87,8 +90,8 @@ final class PublishedTableCommands {
     String time =
         table.published().map(at -> ", published " + at.truncatedTo(ChronoUnit.SECONDS)).orElse("");
     String bytes = Numbers.bytes(table.bytes());
-    return "%s  version %s, from job %s: %s rows of (%s), %s, %s%s"
-        .formatted(table.name(), table.version(), table.job(), rows, columns, bytes, copies, time);
+    return "%s  version %s, from job %s: %s rows of (%s), %s, %s%s%s"
+        .formatted(table.name(), table.version(), table.job(), rows, columns, bytes, copies, time, StatusText.ownedBy(table.owner()));
   }
 
   private static String columnsOf(TableInfo table) {
@@ -123,9 +126,11 @@ final class PublishedTableCommands {
       name = "rollback",
       description = "Makes a published table's earlier rows live again, under a higher version.")
   static final class Rollback extends OfTable {
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+
     @Override
     void run(ProtocolClient client) {
-      printLive(client.published(name).rollback());
+      printLive(anyOwner.applyTo(client).published(name).rollback());
     }
   }
 
@@ -139,9 +144,11 @@ final class PublishedTableCommands {
         description = "As \"table versions\" lists it.")
     long version;
 
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+
     @Override
     void run(ProtocolClient client) {
-      printLive(client.published(name).promote(version));
+      printLive(anyOwner.applyTo(client).published(name).promote(version));
     }
   }
 
@@ -245,10 +252,12 @@ final class PublishedTableCommands {
       name = "drop",
       description = "Removes a published table. Jobs that are reading it go on.")
   static final class Drop extends OfTable {
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+
     @Override
     void run(ProtocolClient client) throws IOException {
 
-      client.dropTable(name);
+      anyOwner.applyTo(client).dropTable(name);
     }
   }
 }

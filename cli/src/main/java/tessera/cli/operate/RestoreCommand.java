@@ -15,6 +15,7 @@ import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.command.Action;
+import tessera.cli.command.AnyOwnerOption;
 import tessera.cli.command.ClusterOption;
 import tessera.client.ProtocolClient;
 import tessera.core.backup.BackupClient;
@@ -57,6 +58,7 @@ public final class RestoreCommand implements Action {
   String from;
 
   @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
 
   @Option(
       names = "--overwrite",
@@ -118,7 +120,7 @@ public final class RestoreCommand implements Action {
     }
     BackupDirectory directory = TransferOptions.directoryAt(from);
     long id = new SecureRandom().nextLong();
-    try (ProtocolClient client = cluster.connect()) {
+    try (ProtocolClient client = anyOwner.applyTo(cluster.connect())) {
       BackupClient backups =
           transfer
               .clientFor(directory, client)

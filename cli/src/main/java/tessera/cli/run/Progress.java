@@ -65,6 +65,7 @@ final class Progress {
       case "fault" -> say("Fault: {cause}", event);
       case "moved" -> say("Moved partitions in {seconds}: {cause}", event);
       case "continued" -> say("Going on from round {round}, after giving way", event);
+      case "cancelled" -> event.get("by").ifPresent(by -> lasting("Cancelled by " + by));
       case "note", "checkpoint_lost" -> say("{message}", event);
       case "bad_copy" -> say("Skipped a corrupt copy of a checkpoint on {holder}", event);
       case "published" -> {

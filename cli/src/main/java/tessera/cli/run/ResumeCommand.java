@@ -8,6 +8,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tessera.api.BadInputException;
 import tessera.cli.command.Action;
+import tessera.cli.command.AnyOwnerOption;
 import tessera.cli.command.ClusterOption;
 import tessera.cli.command.CommandFailure;
 import tessera.client.ProtocolClient;
@@ -36,6 +37,7 @@ public final class ResumeCommand implements Action {
   boolean fromStore;
 
   @Mixin ClusterOption cluster = new ClusterOption();
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
   @Mixin EventsFile events = new EventsFile();
 
   @Override
@@ -45,7 +47,7 @@ public final class ResumeCommand implements Action {
     try (ProtocolClient client = ProtocolClient.connect(directory)) {
       JobSpec spec = client.specification(job);
       if (fromStore) {
-        client.resumeFromStore(job, spec.submission());
+        anyOwner.applyTo(client).resumeFromStore(job, spec.submission());
       }
       Admitting.resume(client, spec);
       requireSaved(client, spec);

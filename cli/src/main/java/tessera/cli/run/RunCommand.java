@@ -15,6 +15,7 @@ import tessera.cli.bundled.ExportDefaults;
 import tessera.cli.bundled.JobChoice;
 import tessera.cli.cluster.ThrowawayCluster;
 import tessera.cli.command.Action;
+import tessera.cli.command.AnyOwnerOption;
 import tessera.client.ProtocolClient;
 import tessera.frontier.Endpoint;
 import tessera.frontier.grpc.FrontierPort;
@@ -83,6 +84,7 @@ public final class RunCommand implements Action {
   boolean debug;
 
   @Mixin JobOptions job = new JobOptions();
+  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
   @Mixin EventsFile events = new EventsFile();
 
   /** Whatever {@code run} does not know is passed on to the job. */
@@ -151,7 +153,7 @@ public final class RunCommand implements Action {
     ClusterDirectory cluster = ClusterDirectory.open(path);
     boolean frontierHere = frontier.isPresent() && FrontierPort.hasControllerHere(cluster);
     events.open();
-    try (ProtocolClient client = ProtocolClient.connect(cluster)) {
+    try (ProtocolClient client = anyOwner.applyTo(ProtocolClient.connect(cluster))) {
       // A frontier that is being attached to has the port already.
       if (frontierHere && !(attach && isRunning(client))) {
         FrontierPort.checkUsable(frontier.orElseThrow());

@@ -119,6 +119,7 @@ public final class StatusJson {
         .put("name", table.name())
         .put("version", table.version())
         .put("job", table.job())
+        .put("owner", table.owner())
         .put("rows", table.rows())
         .put("bytes", table.bytes())
         .put("published", table.published().map(Object::toString).orElse(null))
@@ -154,6 +155,7 @@ public final class StatusJson {
         .put("waiting_for", job.waitingFor().stream().map(Status.Waiting::worker).toList())
         .put("waiting", job.waitingFor().stream().map(StatusJson::waiting).toList())
         .put("code", job.code())
+        .put("owner", job.owner())
         .put("priority", job.priority())
         .put("detail", job.detail());
   }

@@ -85,6 +85,7 @@ class JobPageTest {
           name,
           number,
           "pagerank",
+          "",
           -1,
           its,
           round,

@@ -113,6 +113,7 @@ class ThousandWorkers implements ClusterSource {
                 "nightly",
                 1,
                 "pagerank",
+                "",
                 0,
                 state,
                 30,
@@ -132,10 +133,10 @@ class ThousandWorkers implements ClusterSource {
   @Override
   public List<KeptInfo> keptGraphs() {
     var base =
-        new KeptInfo.Piece(KeptInfo.BASE, "", 9, "import", 0, 90L << 30, 3, Status.InStore.CURRENT);
+        new KeptInfo.Piece(KeptInfo.BASE, "", 9, "import", "", 0, 90L << 30, 3, Status.InStore.CURRENT);
     var trust =
         new KeptInfo.Piece(
-            "trust", "double", 11, "seeded", 0, 22L << 30, 0, Status.InStore.NOT_YET);
+            "trust", "double", 11, "seeded", "", 0, 22L << 30, 0, Status.InStore.NOT_YET);
     Map<String, Long> counts = Map.of("vertices", 2_900_000_000L, "edges", 40_000_000_000L);
     return List.of(new KeptInfo("web", counts, base, List.of(trust), List.of()));
   }

@@ -76,6 +76,7 @@ public final class Frames {
   private static boolean maySend(Role sender, Message message) {
     return sender == Role.NODE
         || message instanceof Message.ClientRequest
+        || message instanceof Message.AnyOwnerRequest
         || (message instanceof Message.Hello hello && hello.address().isEmpty());
   }
 

@@ -25,6 +25,7 @@ public record KeptInfo(
    *
    * @param version from the same count as those of published tables. Pieces that one job saved
    *     share it
+   * @param owner the name of the credentials that first saved it, or empty
    * @param keptMillis when it was saved, by the leader's clock, in Unix time
    * @param bytes of one copy
    * @param copies the fewest good copies that any of its files has; 0 if it cannot be read
@@ -34,6 +35,7 @@ public record KeptInfo(
       String type,
       long version,
       String job,
+      String owner,
       long keptMillis,
       long bytes,
       int copies,

@@ -115,6 +115,7 @@ public record Status(
   /**
    * A job.
    *
+   * @param owner the name of the credentials that submitted it, or empty
    * @param round the last to reach its barrier
    * @param detail what holds the job up or what stopped it, or empty
    * @param ageMillis since it was submitted, not counting time without a leader
@@ -125,6 +126,7 @@ public record Status(
       String name,
       long id,
       String code,
+      String owner,
       int priority,
       JobState state,
       long round,

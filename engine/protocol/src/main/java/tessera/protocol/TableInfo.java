@@ -22,6 +22,7 @@ import tessera.api.Row;
  * @param maxValueBytes the most that a row takes without its key, which bounds a lookup's reply
  * @param copies the fewest good copies that any part had when this was asked for; 0 if it cannot be
  *     read
+ * @param owner the table's when this was asked for, or empty
  */
 public record TableInfo(
     String name,
@@ -33,7 +34,23 @@ public record TableInfo(
     long bytes,
     int maxValueBytes,
     List<Shard> shards,
-    int copies) {
+    int copies,
+    @Since(11) String owner) {
+  /** One without an owner. */
+  public TableInfo(
+      String name,
+      long version,
+      String job,
+      long publishedMillis,
+      List<Row.Type> columns,
+      List<Column> declaredColumns,
+      long bytes,
+      int maxValueBytes,
+      List<Shard> shards,
+      int copies) {
+    this(name, version, job, publishedMillis, columns, declaredColumns, bytes, maxValueBytes, shards, copies, "");
+  }
+
   /**
    * The rows of one range of key hashes, which are one file.
    *
@@ -101,7 +118,7 @@ public record TableInfo(
   }
 
   public TableInfo withVersion(long number) {
-    return restoredAs(name, number, job).withCopies(copies);
+    return restoredAs(name, number, job).with(declaredColumns, copies, owner);
   }
 
   public TableInfo restoredAs(String newName, long newVersion, String origin) {
@@ -119,6 +136,18 @@ public record TableInfo(
   }
 
   public TableInfo withCopies(int count) {
+    return with(declaredColumns, count, owner);
+  }
+
+  public TableInfo withOwner(String other) {
+    return with(declaredColumns, copies, other);
+  }
+
+  public TableInfo withDeclaredColumns(List<Column> declared) {
+    return with(declared, copies, owner);
+  }
+
+  private TableInfo with(List<Column> declaredColumns, int copies, String owner) {
     return new TableInfo(
         name,
         version,
@@ -129,21 +158,8 @@ public record TableInfo(
         bytes,
         maxValueBytes,
         shards,
-        count);
-  }
-
-  public TableInfo withDeclaredColumns(List<Column> declared) {
-    return new TableInfo(
-        name,
-        version,
-        job,
-        publishedMillis,
-        columns,
-        declared,
-        bytes,
-        maxValueBytes,
-        shards,
-        copies);
+        copies,
+        owner);
   }
 
   /** The error for a name that no table has. */

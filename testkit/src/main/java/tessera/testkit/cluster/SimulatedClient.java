@@ -9,7 +9,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import tessera.protocol.Frames;
+import tessera.protocol.Identity;
 import tessera.protocol.Message;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -32,6 +34,7 @@ public final class SimulatedClient implements Network.Receiver {
   private final Map<Integer, Network.Connection> connections = new HashMap<>();
 
   private final Map<Long, Attempt> attempts = new LinkedHashMap<>();
+  private Function<Message.ClientRequest, Message> envelope = request -> request;
   private int favourite;
   private long ids;
   private String lastProblem = "";
@@ -73,6 +76,11 @@ public final class SimulatedClient implements Network.Receiver {
     attempt(new PendingRequest(request, then));
   }
 
+  /** From now on it asks as a controller does for an HTTP client with these credentials. */
+  public void actAs(Identity credentials, boolean anyOwner) {
+    envelope = request -> new Message.ForwardedRequest(credentials, anyOwner, request);
+  }
+
   /** The last reason that a controller gave for not leading; or empty. */
   public String lastProblem() {
     return lastProblem;
@@ -89,7 +97,7 @@ public final class SimulatedClient implements Network.Receiver {
     Attempt attempt = new Attempt(id, pending, favourite, connection);
     pending.latestAttempt = id;
     attempts.put(id, attempt);
-    send(attempt.connection, new Message.ClientRequest(id, pending.request));
+    send(attempt.connection, envelope.apply(new Message.ClientRequest(id, pending.request)));
     world.eventQueue().after(pending.patienceNanos, () -> giveUp(attempt));
   }
 

@@ -10,6 +10,7 @@ import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -53,11 +54,14 @@ final class Admissions {
    *
    * @param awaitsRecords whether the job is accepted only once the cluster's store has its record
    * @param request is made anew for each driver
+   * @param objection says why a job that has passed its checks is refused all the same
    * @param onAdmitted must record the job with the changes that come with it
    */
   record Applicant(
+      String owner,
       boolean awaitsRecords,
       Supplier<DriverMessage.Admit> request,
+      Function<DriverMessage.Admitted, Optional<String>> objection,
       BiConsumer<DriverMessage.Admitted, Term.Changes> onAdmitted,
       Consumer<Failure> onRefused) {}
 
@@ -226,6 +230,11 @@ final class Admissions {
     }
 
     private void admit(DriverMessage.Admitted job) {
+      Optional<String> objection = applicant.objection.apply(job);
+      if (objection.isPresent()) {
+        refuse(new Failure(Failure.Kind.ERROR, objection.get(), ""));
+        return;
+      }
       open.remove(spec.name());
       driver.release(true);
       Term.Changes changes = new Term.Changes();
@@ -287,6 +296,7 @@ final class Admissions {
           spec.name(),
           0,
           spec.code(),
+          applicant.owner,
           spec.priority(),
           state,
           0,

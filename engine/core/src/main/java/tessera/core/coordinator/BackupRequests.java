@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.health.HealthLedger;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.store.Store;
 import tessera.core.store.StoreDirectories;
@@ -65,7 +66,7 @@ final class BackupRequests {
     uploads = new BackupUploads(clock);
   }
 
-  void answer(Request.OfBackups request, Consumer<Reply> client) {
+  void answer(Request.OfBackups request, Requester who, Consumer<Reply> client) {
     if (request instanceof Request.PutBackup put) {
       client.accept(transfers.containsKey(put.id()) ? new Reply.Accepted() : uploads.put(put));
       return;
@@ -94,6 +95,7 @@ final class BackupRequests {
                         request.id(),
                         new Restore(
                             restore,
+                            who,
                             backup,
                             store,
                             term,

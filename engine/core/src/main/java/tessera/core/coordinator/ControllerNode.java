@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import tessera.core.driver.DriverMessage;
 import tessera.core.health.FailureDetector;
 import tessera.core.jar.JarStore;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.process.LogFile;
 import tessera.core.process.ProcessPool;
@@ -314,7 +315,8 @@ public final class ControllerNode {
     }
   }
 
-  private void asked(Connection from, Identity asker, Message.ClientRequest ask) {
+  private void asked(Connection from, Identity asker, boolean anyOwner, Message.ClientRequest ask) {
+    Requester who = Requester.of(asker, anyOwner);
     Request request = ask.request();
     long id = ask.id();
     Consumer<Reply> client = reply -> answer(from, id, reply);
@@ -337,7 +339,7 @@ public final class ControllerNode {
           asker,
           request,
           client,
-          admitted -> held.add(() -> answerHeld(asker, request, admitted)));
+          admitted -> held.add(() -> answerHeld(asker, who, request, admitted)));
     } else if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem(), controllers.addresses));
     } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
@@ -349,7 +351,7 @@ public final class ControllerNode {
     } else {
       Leader leading = leader;
       Consumer<Reply> counted = leading.requestMeter.counting(request, client);
-      open.admit(from, asker, request, counted, admitted -> leading.answer(request, admitted));
+      open.admit(from, asker, request, counted, admitted -> leading.answer(request, who, admitted));
     }
   }
 
@@ -372,13 +374,13 @@ public final class ControllerNode {
     to.send(frame, ByteBuffer.allocate(0));
   }
 
-  private void answerHeld(Identity asker, Request request, Consumer<Reply> client) {
+  private void answerHeld(Identity asker, Requester who, Request request, Consumer<Reply> client) {
     if (leader == null) {
       client.accept(new Reply.NotLeader(controllers.problem(), controllers.addresses));
     } else if (!asker.isNode() && leader.revocations.serials().contains(asker.serial())) {
       client.accept(new Reply.Busy());
     } else {
-      leader.answer(request, leader.requestMeter.counting(request, client));
+      leader.answer(request, who, leader.requestMeter.counting(request, client));
     }
   }
 
@@ -404,9 +406,10 @@ public final class ControllerNode {
       switch (message) {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
         case Message.Heartbeats batch -> heard(from, batch);
-        case Message.ClientRequest ask -> from.peer().ifPresent(asker -> asked(from, asker, ask));
+        case Message.ClientRequest ask -> from.peer().ifPresent(asker -> asked(from, asker, false, ask));
+        case Message.AnyOwnerRequest(var ask) -> from.peer().ifPresent(asker -> asked(from, asker, true, ask));
         case Message.ForwardedRequest forwarded ->
-            asked(from, forwarded.client(), forwarded.request());
+            asked(from, forwarded.client(), forwarded.anyOwner(), forwarded.request());
 
         case Message.ControllerHeartbeat controllerHeartbeat -> {
           controllers.heard(controllerHeartbeat);

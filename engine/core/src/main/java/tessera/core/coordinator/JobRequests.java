@@ -10,6 +10,7 @@ import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.rpc.Permissions;
 import tessera.core.spi.RecordGate.Need;
@@ -46,7 +47,7 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     return Reply.badInput("there is no job named " + name + "; status lists them");
   }
 
-  void submit(Request.Submit request, Consumer<Reply> client) {
+  void submit(Request.Submit request, Requester who, Consumer<Reply> client) {
     JobSpec spec = request.spec();
     List<Long> named = submissionsNamed(spec.name());
     Optional<Reply> instead =
@@ -66,18 +67,19 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
             .filter(
                 job -> request.replaces().equals(Optional.of(job.metadata().spec().submission())))
             .filter(job -> !job.hasStopped());
-    if (instead.isPresent()) {
-      client.accept(instead.get());
+    Optional<Reply> refusal = replaced.flatMap(job -> Submissions.checkOwner(job, who));
+    if (instead.isPresent() || refusal.isPresent()) {
+      client.accept(instead.orElseGet(refusal::orElseThrow));
     } else if (replaced.isEmpty()) {
       Optional<JobMetadata> restarted =
           jobs.named(spec.name())
               .map(JobRun::metadata)
               .filter(_ -> request.unless() == Request.Submit.Unless.IT_IS_OVERTAKEN);
-      submissions.submit(spec, Optional.empty(), restarted, client);
+      submissions.submit(spec, who, Optional.empty(), restarted, client);
     } else if (isCommitting(replaced.get())) {
       client.accept(new Reply.Busy());
     } else {
-      submissions.cancelFor(spec, replaced.get(), client);
+      submissions.cancelFor(spec, who, replaced.get(), client);
     }
   }
 
@@ -103,16 +105,22 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
     return found.isEmpty() ? noSuchJob(name) : new Reply.Identified(found, ageNanos);
   }
 
-  void resume(Request.Resume request, Consumer<Reply> client) {
+  void resume(Request.Resume request, Requester who, Consumer<Reply> client) {
     withJob(
         request.job(),
         client,
         job -> {
           long submission = job.metadata().spec().submission();
+          // A plain resume destroys nothing, so anybody's retry may do it.
+          boolean discards =
+              request.fromStore() || (request.replacesLater() && job.state() == JobState.FAILED);
+          Optional<Reply> refusal = Submissions.checkOwner(job, who).filter(_ -> discards);
           if (request.submission().orElse(submission) == submission) {
-            if (request.fromStore()) {
+            if (refusal.isPresent()) {
+              client.accept(refusal.get());
+            } else if (request.fromStore()) {
               var rest = new Request.Resume(job.name(), Optional.of(submission));
-              job.storeFallback().order(job.state(), client, () -> resume(rest, client));
+              job.storeFallback().order(job.state(), client, () -> resume(rest, who, client));
             } else {
               submissions.resume(job, request.replacesLater(), client);
             }
@@ -123,28 +131,35 @@ record JobRequests(Scheduler scheduler, Jobs jobs, Submissions submissions) {
         });
   }
 
-  void cancel(Request.Cancel request, Consumer<Reply> client) {
+  void cancel(Request.Cancel request, Requester who, Consumer<Reply> client) {
     String name = request.job();
     Predicate<JobSpec> isMeant =
         spec -> request.submission().orElse(spec.submission()) == spec.submission();
-    Optional<JobRun> failedInCommit =
-        jobs.named(name)
-            .filter(job -> isMeant.test(job.metadata().spec()) && job.state() == JobState.FAILED)
-            .filter(job -> job.metadata().publication.get().isPresent());
-    if (failedInCommit.isPresent()) {
-      submissions.cancelFailedCommit(failedInCommit.get(), client);
+    Optional<JobRun> meant = jobs.named(name).filter(job -> isMeant.test(job.metadata().spec()));
+    Optional<Reply> refusal =
+        meant
+            .flatMap(job -> Submissions.checkOwner(job, who))
+            .or(() -> submissions.checkOwnerOfOpen(name, isMeant, who));
+    if (refusal.isPresent()) {
+      client.accept(refusal.get());
       return;
     }
-    if (jobs.named(name)
-        .filter(job -> isMeant.test(job.metadata().spec()) && isCommitting(job))
-        .isPresent()) {
+    Optional<JobRun> failedInCommit =
+        meant
+            .filter(job -> job.state() == JobState.FAILED)
+            .filter(job -> job.metadata().publication.get().isPresent());
+    if (failedInCommit.isPresent()) {
+      submissions.cancelFailedCommit(failedInCommit.get(), who, client);
+      return;
+    }
+    if (meant.filter(JobRequests::isCommitting).isPresent()) {
       client.accept(
           Reply.error(name + " has begun to commit its result, so it is too late to cancel it"));
       return;
     }
     // First, so that a resume which this interrupts finds the job cancelled.
-    jobs.named(name).filter(job -> isMeant.test(job.metadata().spec())).ifPresent(JobRun::cancel);
-    boolean wasUnrecorded = submissions.cancelUnrecorded(name, request.submission());
+    meant.ifPresent(job -> job.cancel(who.name()));
+    boolean wasUnrecorded = submissions.cancelUnrecorded(name, request.submission(), who);
     submissions.admissions.cancel(name, isMeant);
     if (jobs.named(name).isEmpty()
         && (wasUnrecorded || submissions.admissions.lastAborted(name).isPresent())) {

@@ -22,6 +22,7 @@ import tessera.core.health.HealthLedger;
 import tessera.core.jar.JarDirectory;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardClient;
 import tessera.core.spi.Environment;
@@ -378,7 +379,7 @@ final class Leader {
     jobs.all().forEach(job -> job.lost(address));
   }
 
-  void answer(Request request, Consumer<Reply> asker) {
+  void answer(Request request, Requester who, Consumer<Reply> asker) {
     Consumer<Reply> client = leadershipCheck.guard(request, asker);
     Optional<RollbackCheck.Halt> halt = rollbackCheck.halt();
     if (halt.isPresent() && (halt.get().deposed() || !(request instanceof Request.Describe))) {
@@ -388,35 +389,35 @@ final class Leader {
     if (LeadershipCheck.showsLatestData(request) && term.gate().mayHaveBeenReplaced()) {
       client.accept(new Reply.NotLeader(term.gate().problem() + MAY_BE_REPLACED, List.of()));
     } else {
-      catalog.unstored.admit(request, client, () -> tryDispatch(request, client));
+      catalog.unstored.admit(request, client, () -> tryDispatch(request, who, client));
     }
   }
 
-  private void tryDispatch(Request request, Consumer<Reply> client) {
+  private void tryDispatch(Request request, Requester who, Consumer<Reply> client) {
     try {
-      dispatch(request, client);
+      dispatch(request, who, client);
     } catch (RuntimeException bug) {
       LOG.error("could not answer a {}", request.getClass().getSimpleName(), bug);
       client.accept(new Reply.OutcomeUnknown("the leader could not answer; its log says why"));
     }
   }
 
-  private void dispatch(Request request, Consumer<Reply> client) {
+  private void dispatch(Request request, Requester who, Consumer<Reply> client) {
     switch (request) {
       case Request.Describe _ -> client.accept(new Reply.Described(reporter.status()));
       case Request.Submit submit ->
-          refusals.unlessRefused(submit.id(), client, to -> jobRequests.submit(submit, to));
+          refusals.unlessRefused(submit.id(), client, to -> jobRequests.submit(submit, who, to));
       case Request.CheckResult check ->
           jobRequests.withJob(
               check.job(), client, job -> client.accept(resultChecks.answer(check, job)));
       case Request.ReadDefaultStore _ ->
           client.accept(new Reply.DefaultStore(node.settings.defaultStore().get()));
       case Request.Watch watch -> jobRequests.watch(watch, client);
-      case Request.Cancel cancel -> jobRequests.cancel(cancel, client);
+      case Request.Cancel cancel -> jobRequests.cancel(cancel, who, client);
       case Request.PutJar put -> jars.put(put.part(), client);
       case Request.ReadJar read -> node.jars.answer(read, client);
       case Request.Resume resume ->
-          refusals.unlessRefused(resume.id(), client, to -> jobRequests.resume(resume, to));
+          refusals.unlessRefused(resume.id(), client, to -> jobRequests.resume(resume, who, to));
       case Request.Identify identify -> client.accept(jobRequests.identify(identify));
       case Request.Specify(String name) ->
           jobRequests.withJob(name, client, job -> client.accept(job.metadata().specified()));
@@ -429,9 +430,9 @@ final class Leader {
       case Request.Drain(String worker) -> drains.drain(worker, client);
       case Request.ListJobs _ ->
           client.accept(new Reply.Listed(jobs.all().stream().map(JobRun::summary).toList()));
-      case Request.OfTables ofTables -> tables.answer(ofTables, client);
-      case Request.OfKept ofKept -> catalog.keptInputs.answer(ofKept, client);
-      case Request.OfBackups ofBackups -> backups.answer(ofBackups, client);
+      case Request.OfTables ofTables -> tables.answer(ofTables, who, client);
+      case Request.OfKept ofKept -> catalog.keptInputs.answer(ofKept, who, client);
+      case Request.OfBackups ofBackups -> backups.answer(ofBackups, who, client);
       case Request.OfWitness _, Request.SaveMark _ ->
           client.accept(Reply.error("only a worker answers that"));
       case Request.Log log -> forward(log.node(), log, client);

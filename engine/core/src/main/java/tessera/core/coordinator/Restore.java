@@ -3,6 +3,7 @@ package tessera.core.coordinator;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import tessera.api.BadInputException;
@@ -15,6 +16,7 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.driver.program.History;
 import tessera.core.health.HealthLedger;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.store.Dataset;
 import tessera.core.store.DatasetDirectory;
@@ -32,6 +34,7 @@ import tessera.protocol.ArgumentRules;
 import tessera.protocol.Failure;
 import tessera.protocol.Fault;
 import tessera.protocol.JobSpec;
+import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.TableInfo;
@@ -58,6 +61,7 @@ final class Restore extends BackupOperation {
   private final Submissions submissions;
 
   private final Request.Restore request;
+  private final Requester who;
   private final BackupContents backup;
 
   /** Taken out of a job's manifest, and kept only until the restore has ended. */
@@ -81,6 +85,7 @@ final class Restore extends BackupOperation {
 
   Restore(
       Request.Restore request,
+      Requester who,
       byte[] encoded,
       Store store,
       Term term,
@@ -97,6 +102,7 @@ final class Restore extends BackupOperation {
     this.health = health;
     this.submissions = submissions;
     this.request = request;
+    this.who = who;
     BackupContents whole = Wire.decode(BackupContents.class, encoded);
     if (whole.subject() instanceof BackupContents.Job && whole.data().isPresent()) {
       history = History.decode(whole.manifest().history());
@@ -126,9 +132,11 @@ final class Restore extends BackupOperation {
         switch (backup.subject()) {
           case BackupContents.Job job -> checkJob(job);
           case BackupContents.Table _ ->
-              checkName("published table", catalog.isTaken(request.name()));
+              checkName("published table", catalog.isTaken(request.name()))
+.or(() -> catalog.ownership.refusalOfTable(who, request.name()).map(Reply::error));
           case BackupContents.Graph _ ->
-              checkName("kept graph", catalog.keptInputs.isTaken(request.name()));
+              checkName("kept graph", catalog.keptInputs.isTaken(request.name()))
+.or(() -> catalog.ownership.refusalOfPieces(who, request.name(), Set.of(KeptInfo.BASE)).map(Reply::error));
         };
 
     pathCheck.ifPresent(check -> check.advance(clock.now()));
@@ -149,11 +157,11 @@ final class Restore extends BackupOperation {
         case BackupContents.Table table ->
             recordOnceStored(
                 (saved, changes) ->
-                    catalog.restore(request.name(), origin(), table, saved, changes));
+                    catalog.restore(request.name(), origin(), who, table, saved, changes));
         case BackupContents.Graph graph ->
             recordOnceStored(
                 (saved, changes) ->
-                    catalog.keptInputs.add(request.name(), graph.pieces(), saved, changes));
+                    catalog.keptInputs.restore(request.name(), who, graph.pieces(), saved, changes));
       }
     }
   }
@@ -308,6 +316,7 @@ final class Restore extends BackupOperation {
             job.replacedOutput());
     submissions.submit(
         job.spec(),
+        who,
         Optional.of(new Submissions.Restored(dataset.id(), declared, input, state)),
         reply -> {
           writing = false;

@@ -12,14 +12,18 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.catalog.Catalog;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
 import tessera.core.driver.Admission;
 import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
@@ -50,10 +54,12 @@ import tessera.protocol.Wire;
  * that stopped longest ago.
  */
 final class Submissions {
+  private static final Logger LOG = LoggerFactory.getLogger(Submissions.class);
+
   /** Each has a driver. */
   private static final int MAX_OPEN = 32;
 
-  private record Submitter(JobSpec spec, Optional<byte[]> formerJar, Consumer<Reply> client) {}
+  private record Submitter(JobSpec spec, Requester who, Optional<byte[]> formerJar, Consumer<Reply> client) {}
 
   /**
    * The saved state of a job from a backup, which is durable already.
@@ -176,6 +182,21 @@ final class Submissions {
                     .map(_ -> Reply.badInput(taken.formatted(spec.name()))));
   }
 
+  /** The refusal, if the job may run again and is not the requester's to end or to replace. */
+  static Optional<Reply> checkOwner(JobRun job, Requester who) {
+    return who.refusal("the job " + job.name(), job.metadata().submitter().name())
+        .filter(_ -> job.mayRunAgain())
+        .map(Reply::error);
+  }
+
+  /** The same for a job that is not listed yet. */
+  Optional<Reply> checkOwnerOfOpen(String name, Predicate<JobSpec> isMeant, Requester who) {
+    return Optional.ofNullable(submitters.get(name))
+        .filter(open -> isMeant.test(open.spec))
+        .flatMap(open -> who.refusal("the job " + name, open.who.name()))
+        .map(Reply::error);
+  }
+
   private Optional<Reply> checkCancelled(JobSpec spec) {
     return cancelled.has(spec.name(), spec.submission())
         ? Optional.of(new Reply.Refused(Admissions.cancellation(spec.name())))
@@ -219,7 +240,7 @@ final class Submissions {
    * Returns whether it is such a job. {@link LeadershipCheck} holds replies back until this write
    * is done.
    */
-  boolean cancelUnrecorded(String name, Optional<Long> submission) {
+  boolean cancelUnrecorded(String name, Optional<Long> submission, Requester who) {
     Optional<Long> open =
         Optional.ofNullable(submitters.get(name)).map(each -> each.spec.submission());
     Optional<Long> meant =
@@ -230,25 +251,28 @@ final class Submissions {
     if (meant.isPresent() && !cancelled.has(name, meant.get())) {
       Term.Changes changes = new Term.Changes();
       cancelled.add(name, meant.get(), changes);
-      term.write(changes);
+      term.write(changes, () -> LOG.info("{}: cancelled before it began, by={}", name, who.name()));
     }
     return meant.isPresent();
   }
 
-  void submit(JobSpec spec, Optional<Restored> restored, Consumer<Reply> client) {
-    submit(spec, restored, Optional.empty(), client);
+  void submit(JobSpec spec, Requester who, Optional<Restored> restored, Consumer<Reply> client) {
+    submit(spec, who, restored, Optional.empty(), client);
   }
 
   /** {@code restarted} is the failed job that this one starts afresh. */
   void submit(
       JobSpec spec,
+      Requester who,
       Optional<Restored> restored,
       Optional<JobMetadata> restarted,
       Consumer<Reply> client) {
     retention.trimEvents();
     Optional<Reply> notYet = checkSize(spec).or(() -> checkJar(spec));
     Optional<Reply> decided =
-        (restored.isPresent() ? checkNameToRestore(spec) : checkName(spec)).or(this::checkRoom);
+        (restored.isPresent() ? checkNameToRestore(spec) : checkName(spec))
+            .or(() -> jobs.named(spec.name()).flatMap(job -> checkOwner(job, who)))
+            .or(this::checkRoom);
     Optional<byte[]> formerJar = restored.flatMap(each -> each.declared.formerJar());
     if (notYet.isPresent()) {
       client.accept(notYet.get());
@@ -260,7 +284,7 @@ final class Submissions {
                   + " is being submitted already; cancel it, or choose another --name"));
     } else if (submitters.containsKey(spec.name()) && admissions.isOpen(spec.name())) {
       // The outcome goes to the latest copy of the request: earlier connections may have closed.
-      Objects.requireNonNull(submitters.put(spec.name(), new Submitter(spec, formerJar, client)))
+      Objects.requireNonNull(submitters.put(spec.name(), new Submitter(spec, who, formerJar, client)))
           .client
           .accept(new Reply.Busy());
     } else if (isReserved(spec.name())) {
@@ -270,11 +294,12 @@ final class Submissions {
     } else if (decided.isPresent()) {
       client.accept(decided.get());
     } else {
-      Consumer<Reply> latest = await(new Submitter(spec, formerJar, client));
+      Consumer<Reply> latest = await(new Submitter(spec, who, formerJar, client));
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
-          (job, changes) -> recordNew(job, changes, restored, restarted, latest);
+          (job, changes) -> recordNew(job, who, changes, restored, restarted, latest);
       admit(
           spec,
+          who,
           restored.isPresent(),
           restored.map(Restored::declared),
           Optional.empty(),
@@ -357,6 +382,7 @@ final class Submissions {
           };
       admit(
           metadata.spec(),
+          metadata.submitter(),
           true,
           Optional.empty(),
           resumed,
@@ -371,7 +397,7 @@ final class Submissions {
    * Cancels a job for the one that is to take its place, unless that one is refused. The client
    * then asks again: its job can claim the output only once the other has stopped.
    */
-  void cancelFor(JobSpec spec, JobRun replaced, Consumer<Reply> client) {
+  void cancelFor(JobSpec spec, Requester who, JobRun replaced, Consumer<Reply> client) {
     Optional<Reply> notYet =
         checkSize(spec).or(() -> checkJar(spec)).or(() -> checkCancelled(spec));
     if (notYet.isPresent() || isReserved(spec.name()) || replaced.isStopping()) {
@@ -379,14 +405,16 @@ final class Submissions {
       return;
     }
     reserved.add(spec.name());
-    Consumer<Reply> latest = await(new Submitter(spec, Optional.empty(), client));
+    Consumer<Reply> latest = await(new Submitter(spec, who, Optional.empty(), client));
     admissions.admit(
         spec,
         new Admissions.Applicant(
+            who.name(),
             awaitsRecords(spec),
             () -> DriverMessage.Admit.dryRun(spec),
+            job -> catalog.ownership.refusal(who, job.writes()),
             (_, _) -> {
-              replaced.cancel();
+              replaced.cancel(who.name());
               answer(spec, new Reply.Busy(), latest);
             },
             why -> answer(spec, new Reply.Refused(why), latest)));
@@ -396,7 +424,7 @@ final class Submissions {
    * Cancels a job that failed in its commit, unless that can still be finished. Its staged files
    * may then be all that is left of either output.
    */
-  void cancelFailedCommit(JobRun job, Consumer<Reply> client) {
+  void cancelFailedCommit(JobRun job, Requester who, Consumer<Reply> client) {
     JobMetadata.Submitted submitted = job.metadata().job();
     Publication publication = job.metadata().publication.get().orElseThrow();
     var output = new OutputDirectory(environment.files(), submitted.output(), submitted.staging());
@@ -406,7 +434,7 @@ final class Submissions {
     Runnable cancel =
         () -> {
           if (jobs.named(job.name()).equals(Optional.of(job)) && !isReserved(job.name())) {
-            job.cancel();
+            job.cancel(who.name());
           }
           client.accept(new Reply.Busy());
         };
@@ -437,6 +465,7 @@ final class Submissions {
 
   private void admit(
       JobSpec spec,
+      Requester who,
       boolean hasRun,
       Optional<DriverMessage.Restoring> restored,
       Optional<DriverMessage.Resumed> resumed,
@@ -469,7 +498,7 @@ final class Submissions {
             then.accept(admitted, changes);
           }
         };
-    admissions.admit(spec, new Admissions.Applicant(awaitsRecords(spec), request, record, refuse));
+    admissions.admit(spec, new Admissions.Applicant(who.name(), awaitsRecords(spec), request, job -> catalog.ownership.refusal(who, job.writes()), record, refuse));
   }
 
   /** A job is resumed during an outage, and one that has another store is accepted. */
@@ -530,6 +559,7 @@ final class Submissions {
 
   private void recordNew(
       DriverMessage.Admitted admitted,
+      Requester who,
       Term.Changes changes,
       Optional<Restored> restored,
       Optional<JobMetadata> restarted,
@@ -538,6 +568,7 @@ final class Submissions {
     JobMetadata metadata = new JobMetadata(term, environment.scheduler(), id);
     JobMetadata.Submitted submitted = admitted.job();
     metadata.submitted.set(submitted, changes);
+    metadata.setSubmitter(restored.isPresent() ? who.restoring() : who, changes);
     admitted.context().ifPresent(context -> metadata.context.set(context, changes));
     metadata.schemas.set(admitted.schemas(), changes);
     metadata.setWrites(
@@ -551,6 +582,9 @@ final class Submissions {
 
     for (JobRun job : forgotten) {
       reserved.add(job.name());
+      if (job.mayRunAgain() && job.name().equals(submitted.spec().name())) {
+        changes.then(() -> LOG.info("{}: the failed job was replaced, by={}", job.name(), who.name()));
+      }
       forgottenResults.add(job.metadata(), changes);
       job.erase(changes);
       erased.add(job.name(), job.metadata().spec().submission(), changes);

@@ -67,7 +67,7 @@ public record Admission(Environment environment) {
     for (int attempt = 1; ; attempt++) {
       try {
         return request.resumed().isPresent()
-            ? new DriverMessage.Admitted(readmit(request, claims, leader))
+            ? new DriverMessage.Admitted(readmit(request, claims, leader), Writes.NONE)
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         // The command that restores a job decides by itself when to give up.
@@ -124,7 +124,7 @@ public record Admission(Environment environment) {
         var _ = checkTables(job, request);
       }
       return new DriverMessage.Admitted(
-          new JobMetadata.Submitted(spec, location, 0, serves, needs));
+          new JobMetadata.Submitted(spec, location, 0, serves, needs), writesOf(job));
     }
     long claim = 0;
     String replaced = "";

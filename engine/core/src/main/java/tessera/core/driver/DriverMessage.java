@@ -175,8 +175,8 @@ public final class DriverMessage {
       Schemas schemas)
       implements ToLeader {
     /** For a job whose declarations are not to be recorded. */
-    Admitted(JobMetadata.Submitted job) {
-      this(job, Optional.empty(), List.of(), List.of(), Writes.NONE, Schemas.NONE);
+    Admitted(JobMetadata.Submitted job, Writes writes) {
+      this(job, Optional.empty(), List.of(), List.of(), writes, Schemas.NONE);
     }
   }
 

@@ -36,6 +36,7 @@ public final class Arguments implements Options, AddedOptions {
    */
   public static final List<String> RUN_OPTIONS =
       List.of(
+          "--any-owner",
           "--attach",
           "--checkpoint-every",
           "--checkpoints",

@@ -205,6 +205,7 @@ public final class JobMetadata {
   public final MetadataEntry<Pins> used;
 
   private final MetadataEntry<Writes> writes;
+  private final MetadataEntry<Requester> submitter;
 
   /**
    * The partitions of a kept input that it reads. With as many, it may not have to build that
@@ -239,6 +240,7 @@ public final class JobMetadata {
     keptPartitions = new MetadataEntry<>(term, "kept-partitions-" + id, Partitions.class);
     used = new MetadataEntry<>(term, "kept-pieces-" + id, Pins.class);
     writes = new MetadataEntry<>(term, "writes-" + id, Writes.class);
+    submitter = new MetadataEntry<>(term, "submitter-" + id, Requester.class);
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
     fromBackup = new MetadataEntry<>(term, "from-backup-" + id, FromBackup.class);
@@ -319,6 +321,17 @@ public final class JobMetadata {
             () ->
                 Writes.guess(
                     spec(), Optional.of(used.get().orElse(Pins.NONE)).filter(_ -> hasResult())));
+  }
+
+  /** The job's owner, with whose rights it saves its results whoever resumes it. */
+  public Requester submitter() {
+    return submitter.get().orElse(Requester.NOBODY);
+  }
+
+  public void setSubmitter(Requester who, Term.Changes changes) {
+    if (!who.equals(Requester.NOBODY)) {
+      submitter.set(who, changes);
+    }
   }
 
   /** The stamp by which its results are older or newer than those of other jobs. */
@@ -441,6 +454,7 @@ public final class JobMetadata {
     context.clear(changes);
     used.clear(changes);
     writes.clear(changes);
+    submitter.clear(changes);
     listing.erase(changes);
     events.erase(changes);
     changes.delete(SUBMITTED + id).delete(ENDING + id);

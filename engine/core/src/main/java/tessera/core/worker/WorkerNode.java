@@ -191,6 +191,7 @@ public final class WorkerNode {
             Message.Heartbeats _,
             Message.ClientRequest _,
             Message.ClientReply _,
+            Message.AnyOwnerRequest _,
             Message.ForwardedRequest _ ->
             LOG.debug("a worker has no use for a {}", message.getClass().getSimpleName());
       }

@@ -99,7 +99,7 @@ public record Authority(Path folder, String clusterId) {
     Pem.write(credentials.resolve(KeyMaterial.AUTHORITY_FILE), Pem.CERTIFICATE, Pem.read(ownFile));
     Pem.write(credentials.resolve(KeyMaterial.KEY_FILE), Pem.KEY, keys.getPrivate().getEncoded());
     Pem.write(credentials.resolve(KeyMaterial.CERTIFICATE_FILE), Pem.CERTIFICATE, certificate);
-    return new Grant(name, new Identity(role, content.serial(), expiry.getEpochSecond()));
+    return new Grant(name, new Identity(role, content.serial(), expiry.getEpochSecond(), name));
   }
 
   /** Everything that was issued from this copy of the folder, in order of expiry. */

@@ -34,7 +34,8 @@ final class Certificates {
     return new Identity(
         role,
         certificate.getSerialNumber().longValue(),
-        certificate.getNotAfter().toInstant().getEpochSecond());
+        certificate.getNotAfter().toInstant().getEpochSecond(),
+        name(certificate));
   }
 
   static String name(X509Certificate certificate) {

@@ -13,6 +13,7 @@ import tessera.api.Row;
 import tessera.core.backup.BackupContents;
 import tessera.core.job.Publishing;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.published.StoredPiece;
 import tessera.core.published.WriteStep;
@@ -128,6 +129,7 @@ public final class Catalog {
 
   public final KeptInputs keptInputs;
   public final UnstoredNames unstored;
+  public final Ownership ownership;
   public final JobResults results = new JobResults(this);
 
   private final Term term;
@@ -154,6 +156,7 @@ public final class Catalog {
     this.term = term;
     this.clock = clock;
     this.store = store;
+    ownership = new Ownership(term);
     unstored = new UnstoredNames(term);
     keptInputs = new KeptInputs(this, term, scheduler::unixMillis);
   }
@@ -215,6 +218,7 @@ public final class Catalog {
             shards.stream().mapToInt(WriteStep.Written::maxValueBytes).max().orElseThrow(),
             shards.stream().map(WriteStep.Written::shard).toList(),
             fewestHolders(manifest));
+    ownership.savedTable(info.name(), exists(info.name()), job.submitter(), changes);
     add(info, stagedVersion.files, manifest, Publishing.of(job.spec()), changes);
     intendedVersion(info.version()).recordAuthor(job, changes);
     return info;
@@ -228,12 +232,14 @@ public final class Catalog {
   public void restore(
       String name,
       String origin,
+      Requester who,
       BackupContents.Table table,
       Manifest manifest,
       Term.Changes changes) {
     // Its readers may have come from the cluster that made the backup.
     long version = Math.max(intended.lastVersion + 1, table.info().version());
     TableInfo info = table.info().restoredAs(name, version, origin);
+    ownership.savedTable(name, exists(name), exists(name) ? who : who.restoring(), changes);
     add(
         info.withCopies(fewestHolders(manifest)),
         table.files(),
@@ -290,11 +296,17 @@ public final class Catalog {
   }
 
   /** See {@link Request.DropTable}. */
-  void drop(String name, long newestSeen, Consumer<Reply> client) {
+  void drop(String name, long newestSeen, Requester who, Consumer<Reply> client) {
     List<Long> numbers = intended.keptOf(name).versions();
     long newest = numbers.stream().max(Long::compare).orElse(0L);
     Names next = intended;
+    Term.Changes changes = new Term.Changes();
     if (newest == newestSeen) {
+      if (isRefused(who, name, client)) {
+        return;
+      }
+      ownership.logTable(who, "dropped", name, changes);
+      ownership.forgetTable(name, changes);
       next = intended.with(name, KeptVersions.NONE, intended.lastVersion);
     } else if (numbers.stream().anyMatch(number -> intended.idOf(number) <= newestSeen)) {
       client.accept(
@@ -303,21 +315,34 @@ public final class Catalog {
                   .formatted(name, newest, newestSeen)));
       return;
     }
-    Term.Changes changes = rename(next, new Term.Changes());
+    rename(next, changes);
     changes.then(() -> newestNanos.keySet().removeIf(each -> !isTaken(each)));
     term.write(changes, () -> client.accept(new Reply.Accepted()));
   }
 
+  private boolean isRefused(Requester who, String name, Consumer<Reply> client) {
+    Optional<Reply> refusal = ownership.refusalOfTable(who, name).map(Reply::error);
+    refusal.ifPresent(client);
+    return refusal.isPresent();
+  }
+
+  private boolean exists(String name) {
+    return intended.latest.containsKey(name);
+  }
+
   /** Answers once the promotion is durable. A repeat of the request gets the same answer. */
-  void promote(Request.PromoteVersion request, Consumer<Reply> client) {
+  void promote(Request.PromoteVersion request, Requester who, Consumer<Reply> client) {
     String name = request.name();
+    if (isRefused(who, name, client)) {
+      return;
+    }
     for (var made : intended.promotions.entrySet()) {
       Promotion promotion = made.getValue();
       Optional<TableVersion> version = version(name, promotion.id);
       if (promotion.from == request.from()
           && promotion.to.equals(request.to())
           && version.isPresent()) {
-        answerOnceRecorded(intended, version.get(), made.getKey(), client);
+        answerOnceRecorded(intended, version.get(), made.getKey(), new Term.Changes(), client);
         return;
       }
     }
@@ -338,7 +363,7 @@ public final class Catalog {
           Reply.badInput(
               "%s keeps no %s; \"table versions\" lists those that it has".formatted(name, which)));
     } else if (target.orElseThrow() == kept.live()) {
-      answerOnceRecorded(intended, version.get(), kept.live(), client);
+      answerOnceRecorded(intended, version.get(), kept.live(), new Term.Changes(), client);
     } else if (version.get().describe().copies() == 0) {
       client.accept(
           Reply.error(
@@ -352,15 +377,22 @@ public final class Catalog {
           intended
               .with(name, kept.promoted(target.orElseThrow(), number), number)
               .withPromotions(all -> all.put(number, promotion));
-      answerOnceRecorded(next, version.get(), number, client);
+      Term.Changes changes = new Term.Changes();
+      ownership.logTable(who, "promoted version " + target.orElseThrow() + " of", name, changes);
+      answerOnceRecorded(next, version.get(), number, changes, client);
     }
   }
 
   private void answerOnceRecorded(
-      Names next, TableVersion version, long number, Consumer<Reply> client) {
-    Reply reply = new Reply.Tables(List.of(version.describe().withVersion(number)));
+      Names next, TableVersion version, long number, Term.Changes changes, Consumer<Reply> client) {
+    Reply reply = new Reply.Tables(List.of(describe(version, number)));
     term.write(
-        rename(next, new Term.Changes().then(term.gate()::expose)), () -> client.accept(reply));
+        rename(next, changes.then(term.gate()::expose)), () -> client.accept(reply));
+  }
+
+  /** What clients are told of a version, under one of its numbers. */
+  TableInfo describe(TableVersion version, long number) {
+    return version.describe().withVersion(number).withOwner(ownership.ofTable(version.info().name()));
   }
 
   private Term.Changes rename(Names next, Term.Changes changes) {

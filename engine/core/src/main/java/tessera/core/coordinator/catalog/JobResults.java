@@ -43,7 +43,10 @@ public final class JobResults {
         conflict = catalog.keptInputs.conflict(pieces, job);
       }
     }
-    return conflict.or(() -> job.writes().yields() ? whyNotRetried(job) : Optional.empty());
+    // Somebody else may have taken a name since the job was admitted.
+    return conflict
+        .or(() -> catalog.ownership.refusal(job.submitter(), job.writes()).filter(_ -> !written.isEmpty()))
+        .or(() -> job.writes().yields() ? whyNotRetried(job) : Optional.empty());
   }
 
   /** The error for a retry that would replace something newer. */

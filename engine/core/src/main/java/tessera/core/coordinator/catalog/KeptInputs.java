@@ -3,6 +3,7 @@ package tessera.core.coordinator.catalog;
 import static tessera.core.metadata.JobMetadata.Pins.PIECE;
 import static tessera.protocol.KeptInfo.BASE;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.stream.Stream;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Pins;
 import tessera.core.metadata.MetadataEntry;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.published.StoredPiece;
 import tessera.core.step.KeptInput;
@@ -178,6 +180,7 @@ public final class KeptInputs {
               "The earlier graph %s goes with its columns %s"
                   .formatted(name, String.join(",", gone))));
     }
+    own(name, carriesOver ? Set.of(BASE) : pieces.keySet(), job.submitter(), changes);
     TableInfo version = add(name, pieces, staged.manifest(), carriesOver, changes);
     catalog.intendedVersion(version.version()).recordAuthor(job, changes);
     List<String> saved = carriesOver ? List.of(BASE) : List.copyOf(pieces.keySet());
@@ -195,10 +198,20 @@ public final class KeptInputs {
     return version;
   }
 
-  /** Adds durable pieces to a write. With a base among them, they replace all that had the name. */
-  public TableInfo add(
-      String name, Map<String, StoredPiece> pieces, Manifest manifest, Term.Changes changes) {
-    return add(name, pieces, manifest, /* carriesOver= */ false, changes);
+  /** Adds the durable pieces of a backup to a write. They replace all that had the name. */
+  public void restore(
+      String name, Requester who, Map<String, StoredPiece> pieces, Manifest manifest, Term.Changes changes) {
+    Set<String> present = intended.of(name).live.keySet();
+    own(name, pieces.keySet().stream().filter(present::contains).toList(), who, changes);
+    own(name, pieces.keySet().stream().filter(each -> !present.contains(each)).toList(), who.restoring(), changes);
+    add(name, pieces, manifest, /* carriesOver= */ false, changes);
+  }
+
+  private void own(String name, Collection<String> pieces, Requester who, Term.Changes changes) {
+    for (String piece : pieces) {
+      boolean existed = intended.of(name).live.containsKey(piece);
+      catalog.ownership.savedPiece(name, piece, existed, who, changes);
+    }
   }
 
   private TableInfo add(
@@ -243,16 +256,16 @@ public final class KeptInputs {
   }
 
   /** The caller confirms its leadership before it passes on the reply. */
-  public void answer(Request.OfKept request, Consumer<Reply> client) {
+  public void answer(Request.OfKept request, Requester who, Consumer<Reply> client) {
     switch (request) {
       case Request.ListKept _ ->
           client.accept(
               new Reply.KeptInputs(
                   recorded.byName.keySet().stream().sorted().map(this::describe).toList()));
       case Request.OpenKept(String name) -> client.accept(openLatest(name));
-      case Request.DropKept(String name, var pieces) -> drop(name, pieces, client);
+      case Request.DropKept(String name, var pieces) -> drop(name, pieces, who, client);
       case Request.RollBackKept(String name, var pieces) ->
-          rollBack(name, stillLive(name, pieces), client);
+          rollBack(name, stillLive(name, pieces), who, client);
     }
   }
 
@@ -274,7 +287,7 @@ public final class KeptInputs {
     return live;
   }
 
-  private void drop(String name, Map<String, Long> seen, Consumer<Reply> client) {
+  private void drop(String name, Map<String, Long> seen, Requester who, Consumer<Reply> client) {
     Entry entry = intended.of(name);
     Set<String> meant = new TreeSet<>(seen.keySet());
     meant.removeIf(piece -> !entry.hasSince(piece, seen.getOrDefault(piece, 0L)));
@@ -294,10 +307,21 @@ public final class KeptInputs {
     Entry next = new Entry(new TreeMap<>(entry.live), new TreeMap<>(entry.older), entry.origins);
     next.live.keySet().removeAll(meant);
     next.older.keySet().removeAll(meant);
-    term.write(set(name, next, new Term.Changes()), () -> client.accept(new Reply.Accepted()));
+    changeIfOwn(name, meant, "dropped", who, next, new Term.Changes(), client);
   }
 
-  private void rollBack(String name, Map<String, Long> lost, Consumer<Reply> client) {
+  private void changeIfOwn(
+      String name, Set<String> pieces, String verb, Requester who, Entry next, Term.Changes changes, Consumer<Reply> client) {
+    Optional<String> refusal = catalog.ownership.refusalOfPieces(who, name, pieces);
+    if (refusal.isPresent()) {
+      client.accept(Reply.error(refusal.get()));
+      return;
+    }
+    pieces.forEach(piece -> catalog.ownership.logPiece(who, verb, name, piece, changes));
+    term.write(set(name, next, changes), () -> client.accept(new Reply.Accepted()));
+  }
+
+  private void rollBack(String name, Map<String, Long> lost, Requester who, Consumer<Reply> client) {
     Entry entry = intended.of(name);
     boolean fits =
         lost.containsKey(BASE) || Objects.equals(entry.live.get(BASE), entry.older.get(BASE));
@@ -308,7 +332,7 @@ public final class KeptInputs {
     }
     for (KeptPiece piece : piecesOf(lost)) {
       Long older = entry.older.get(piece.name());
-      if (piece.describe().copies() > 0) {
+      if (describe(piece).copies() > 0) {
         client.accept(
             Reply.error(nameOf(name, piece.name()) + " can be read, so nothing was rolled back"));
         return;
@@ -325,12 +349,13 @@ public final class KeptInputs {
       }
       live.put(piece.name(), older);
     }
-    term.write(
-        set(
-            name,
-            new Entry(live, entry.older, entry.origins),
-            new Term.Changes().then(term.gate()::expose)),
-        () -> client.accept(new Reply.Accepted()));
+    Entry next = new Entry(live, entry.older, entry.origins);
+    Term.Changes changes = new Term.Changes().then(term.gate()::expose);
+    changeIfOwn(name, lost.keySet(), "rolled back", who, next, changes, client);
+  }
+
+  private KeptInfo.Piece describe(KeptPiece piece) {
+    return piece.describe(catalog.ownership);
   }
 
   private KeptInfo describe(String name) {
@@ -341,9 +366,9 @@ public final class KeptInputs {
     return new KeptInfo(
         name,
         live.getFirst().stored().counts(),
-        live.getFirst().describe(),
-        live.stream().skip(1).map(KeptPiece::describe).toList(),
-        piecesOf(older).stream().map(KeptPiece::describe).toList());
+        describe(live.getFirst()),
+        live.stream().skip(1).map(this::describe).toList(),
+        piecesOf(older).stream().map(this::describe).toList());
   }
 
   /** An input as a reader who starts now gets it, with its files where they now are. */
@@ -425,6 +450,7 @@ public final class KeptInputs {
     if (!next.of(name).live.equals(intended.of(name).live)) {
       catalog.unstored.add(name, changes);
     }
+    catalog.ownership.retainPieces(name, next.of(name).live.keySet(), changes);
     intended = next;
     return changes;
   }

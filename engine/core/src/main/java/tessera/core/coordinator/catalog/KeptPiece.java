@@ -18,7 +18,7 @@ record KeptPiece(String name, TableVersion version) {
     return Objects.requireNonNull(version.pieces().get(name));
   }
 
-  KeptInfo.Piece describe() {
+  KeptInfo.Piece describe(Ownership ownership) {
     StoredPiece stored = stored();
     long bytes =
         version.manifest().chains().stream()
@@ -30,6 +30,7 @@ record KeptPiece(String name, TableVersion version) {
         stored.type(),
         version.id(),
         stored.job(),
+        ownership.ofPiece(version.info().name(), name),
         stored.keptMillis(),
         bytes,
         version.describe().copies(),

@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import tessera.core.health.FailureDetector;
+import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.published.LookupBatch;
 import tessera.core.published.ShardClient;
@@ -36,7 +37,7 @@ public record TableRequests(
     ShardClient replicas) {
 
   /** The caller confirms its leadership before it passes on any reply but rows and files. */
-  public void answer(Request.OfTables request, Consumer<Reply> client) {
+  public void answer(Request.OfTables request, Requester who, Consumer<Reply> client) {
     switch (request) {
       case Request.ListTables _ -> client.accept(describe(catalog.latestVersions()));
       case Request.DescribeTable(String name) ->
@@ -48,8 +49,8 @@ public record TableRequests(
               catalog.version(name, number).isPresent()
                   ? describe(catalog.info(number).stream())
                   : new Reply.VersionGone());
-      case Request.PromoteVersion promotion -> catalog.promote(promotion, client);
-      case Request.DropTable(String name, long version) -> catalog.drop(name, version, client);
+      case Request.PromoteVersion promotion -> catalog.promote(promotion, who, client);
+      case Request.DropTable(String name, long version) -> catalog.drop(name, version, who, client);
       case Request.Lookup lookup ->
           withVersion(
               lookup.version(),
@@ -96,7 +97,7 @@ public record TableRequests(
     return new Reply.Tables(
         versions
             .map(TableInfo::version)
-            .map(number -> catalog.version(number).orElseThrow().describe().withVersion(number))
+            .map(number -> catalog.describe(catalog.version(number).orElseThrow(), number))
             .toList());
   }
 

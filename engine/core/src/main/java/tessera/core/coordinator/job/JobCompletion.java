@@ -64,6 +64,7 @@ final class JobCompletion {
   private boolean remaking;
   private long stuckSaveTicks;
   private List<String> failedOn = List.of();
+  private String cancelledBy = "";
   private String waitingFor = "";
 
   JobCompletion(
@@ -161,6 +162,12 @@ final class JobCompletion {
   void fail(Failure failure, List<String> workers) {
     failedOn = workers;
     stop(JobState.FAILED, Optional.of(failure));
+  }
+
+  /** The same for a cancel, with the name of the credentials that asked for it. */
+  void cancel(String by) {
+    cancelledBy = by;
+    stop(JobState.CANCELLED, Optional.empty());
   }
 
   private void stop(JobState state, Optional<Failure> failure, Term.Changes changes) {
@@ -337,6 +344,8 @@ final class JobCompletion {
       if (!failedOn.isEmpty()) {
         fields.add(Field.of("worker", String.join(", ", failedOn)));
       }
+    } else if (!cancelledBy.isEmpty()) {
+      fields.add(Field.of("by", cancelledBy));
     } else if (state == JobState.DONE) {
       fields.add(metadata.events.phases.toField());
       fields.addAll(metadata.events.usage.toFields());

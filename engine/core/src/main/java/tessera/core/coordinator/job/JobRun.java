@@ -568,11 +568,11 @@ public final class JobRun implements Launcher.Listener {
   }
 
   /** Stops the job, unless it is too late for that. A failed job gives up its checkpoint. */
-  public void cancel() {
+  public void cancel(String by) {
     if (!completion.isTooLateToCancel()) {
       end();
       callers.refuseAll();
-      completion.stop(JobState.CANCELLED, Optional.empty());
+      completion.cancel(by);
     }
   }
 

@@ -66,6 +66,7 @@ record JobView(
         job.name(),
         metadata.id,
         metadata.spec().code(),
+        metadata.submitter().name(),
         metadata.spec().priority(),
         job.state(),
         round,
