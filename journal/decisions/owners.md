@@ -13,6 +13,7 @@ Date: 2027-01-10. Status: standing.
 | A graph | An owner for each column, and the graph's owner may change them all | With one owner, analysts could add no column. Without that exception, one analyst's column would stop the next import |
 | Administrators | Need no option, and are logged | Scripts that cancel, restore or clean up would all break |
 | What administrators submit | Is theirs | With no owner, no script of 0.3.0 would break. But a night that runs from the cluster's own directory would have no guard |
+| What administrators have saved | Passes to whoever replaces it on purpose | At first it stayed theirs. Then two of our own test suites turned out to set a table up by hand and go on with a scheduler, which would have needed the option for ever |
 | What administrators restore | Has no owner, or keeps the one that it has | If it were theirs, the scheduler would be refused on the night after a disaster. The backup's owner may not exist on this cluster |
 | What earlier releases saved | Has none, and goes to the first who replaces it | If it stayed without, the tables that matter most would never be guarded |
 | The name of a job that is done | Anyone may use it | Only its events are lost, and a scheduler's name must not be blocked by a run of another's |

@@ -21,6 +21,18 @@ Only the chosen options were built, apart from the last row's. The other catches
 | When the claim begins | Once the job is accepted | At its submission, the admission would have the processors too. But every refused job would cost the others a reload |
 | The higher job's processes | It takes over a warm executor that has a whole heap | See below |
 
+## Measured
+
+`bench/priorities`, on an idle AMD EPYC, with three fresh graphs. The controllers and the commands share the workers' cores. Every output had the same bits, and no job repeated a round.
+
+| Seconds for 30 iterations, by the command's clock | Alone | Beside two others | With `--priority` | Of which once it was accepted | It started within |
+|---|---|---|---|---|---|
+| 4 cores, 100M links | 8.4, 8.0, 7.8 | 28.3, 27.6, 30.9 | 11.8, 12.3, 12.2 | 8.1, 9.3, 9.9 | 4.4, 3.5, 2.9 |
+| 16 cores, 300M links | 6.4, 6.6, 7.1 | 21.5, 18.0, 19.8 | 8.0, 8.4, 7.6 | 6.3, 6.7, 6.1 | 2.1, 2.2, 1.9 |
+
+So it costs 0.5 to 4.4 s, and the aim of 1.25 times is missed for jobs as short as these: 1.41 to 1.56 on 4 cores, and 1.07 to 1.27 on 16. Most of that passes before the job is accepted, while the command and a new driver start on busy cores.
+A lower job took 3 to 21 s to load again.
+
 ## What failed
 
 - **The first version started the higher job in cold processes.** On three cores and 60M links it took 15.8 s once accepted, against 6.2 s alone, of which giving way was 0.5 s. All executors that gave way were offered for reuse,

@@ -81,7 +81,15 @@ class PythonIT {
   void examplesInTheGuideRun() throws Exception {
     Files.createDirectories(work.resolve("guide"));
     Files.writeString(work.resolve("guide/links"), "1 17\n2 17\n17 3\n");
-    Command.start(work, "cluster", "grant", "cluster", "--role=submit", "--output=guide/prod")
+    // The other tests use the same tables and graphs, as the administrator.
+    Command.start(
+            work,
+            "cluster",
+            "grant",
+            "cluster",
+            "--role=submit",
+            "--output=guide/prod",
+            "--name=nodes")
         .succeeds();
 
     boolean hasFrames =

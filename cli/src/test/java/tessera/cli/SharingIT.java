@@ -84,7 +84,8 @@ class SharingIT {
     }
 
     assertThat(as("ann", "cancel", "one").exitsWith(1).err()).contains("belongs to scheduler");
-    assertThat(as("ann", "status").succeeds().out()).containsPattern("one +waiting +0 +0 +scheduler");
+    assertThat(as("ann", "status").succeeds().out())
+        .containsPattern("one +waiting +0 +0 +scheduler");
     as("ann", "cancel", "one", "--any-owner").succeeds();
     cluster.start("cancel", "two").succeeds();
     grant("scheduler");
@@ -121,7 +122,8 @@ class SharingIT {
     assertThat(as("ann", "table", "list").succeeds().out()).containsOnlyOnce("owned by scheduler");
     as("ann", "table", "drop", "ranks", "--any-owner").succeeds();
     assertThat(cluster.start("logs", cluster.leader().id()).succeeds().out())
-        .contains("ann replaced the table ranks, owned by scheduler", "ann dropped the table ranks");
+        .contains(
+            "ann replaced the table ranks, owned by scheduler", "ann dropped the table ranks");
   }
 
   @Test
@@ -151,7 +153,8 @@ class SharingIT {
   }
 
   private static void grant(String name) {
-    Command.start(work, "cluster", "grant", "cluster", "--role=submit", "--output", name).succeeds();
+    Command.start(work, "cluster", "grant", "cluster", "--role=submit", "--output", name)
+        .succeeds();
   }
 
   private static Command as(String name, Object... words) {

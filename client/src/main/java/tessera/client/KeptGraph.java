@@ -28,7 +28,8 @@ public record KeptGraph(
    *
    * @param type {@code double}, an integer type such as {@code int64}, or {@code id} for vertices
    */
-  public record Column(String name, String type, long version, String job, int copies, String owner) {}
+  public record Column(
+      String name, String type, long version, String job, int copies, String owner) {}
 
   static KeptGraph of(KeptInfo info) {
     KeptInfo.Piece base = info.base();
@@ -43,7 +44,13 @@ public record KeptGraph(
         info.columns().stream()
             .map(
                 each ->
-                    new Column(each.name(), each.type(), each.version(), each.job(), each.copies(), each.owner()))
+                    new Column(
+                        each.name(),
+                        each.type(),
+                        each.version(),
+                        each.job(),
+                        each.copies(),
+                        each.owner()))
             .toList(),
         base.owner());
   }

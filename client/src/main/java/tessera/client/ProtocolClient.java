@@ -131,13 +131,20 @@ public final class ProtocolClient extends Client {
         callbacks,
         release,
         timeout,
-        new LeaderConnection.Caller(client, isWaiting), anyOwner);
+        new LeaderConnection.Caller(client, isWaiting),
+        anyOwner);
   }
 
   /** The same connection, for a caller of ours. Nothing more is sent once that stops waiting. */
   public ProtocolClient onlyWhile(BooleanSupplier isWaiting) {
     return new ProtocolClient(
-        cluster, leader, callbacks, release, timeout, new LeaderConnection.Caller(null, isWaiting), anyOwner);
+        cluster,
+        leader,
+        callbacks,
+        release,
+        timeout,
+        new LeaderConnection.Caller(null, isWaiting),
+        anyOwner);
   }
 
   @Override

@@ -23,8 +23,8 @@ import tessera.cli.command.ClusterOption;
 import tessera.cli.command.Json;
 import tessera.cli.command.Numbers;
 import tessera.cli.run.RunCommand;
-import tessera.client.Client;
 import tessera.cli.status.StatusText;
+import tessera.client.Client;
 import tessera.client.ProtocolClient;
 import tessera.graph.kept.VertexQuery;
 import tessera.protocol.KeptInfo;
@@ -261,7 +261,7 @@ public final class GraphCommand {
     @Option(names = "--columns", paramLabel = "A,B", description = "Removes only these columns.")
     @Nullable String columns;
 
-  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+    @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
 
     @Override
     void run(ProtocolClient client) {
@@ -280,7 +280,7 @@ public final class GraphCommand {
     @Parameters(paramLabel = "NAME", description = "The graph's name.")
     String name;
 
-  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+    @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
 
     @Override
     void run(ProtocolClient client) {

@@ -91,7 +91,16 @@ final class PublishedTableCommands {
         table.published().map(at -> ", published " + at.truncatedTo(ChronoUnit.SECONDS)).orElse("");
     String bytes = Numbers.bytes(table.bytes());
     return "%s  version %s, from job %s: %s rows of (%s), %s, %s%s%s"
-        .formatted(table.name(), table.version(), table.job(), rows, columns, bytes, copies, time, StatusText.ownedBy(table.owner()));
+        .formatted(
+            table.name(),
+            table.version(),
+            table.job(),
+            rows,
+            columns,
+            bytes,
+            copies,
+            time,
+            StatusText.ownedBy(table.owner()));
   }
 
   private static String columnsOf(TableInfo table) {
@@ -126,7 +135,7 @@ final class PublishedTableCommands {
       name = "rollback",
       description = "Makes a published table's earlier rows live again, under a higher version.")
   static final class Rollback extends OfTable {
-  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+    @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
 
     @Override
     void run(ProtocolClient client) {
@@ -144,7 +153,7 @@ final class PublishedTableCommands {
         description = "As \"table versions\" lists it.")
     long version;
 
-  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+    @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
 
     @Override
     void run(ProtocolClient client) {
@@ -252,7 +261,7 @@ final class PublishedTableCommands {
       name = "drop",
       description = "Removes a published table. Jobs that are reading it go on.")
   static final class Drop extends OfTable {
-  @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
+    @Mixin AnyOwnerOption anyOwner = new AnyOwnerOption();
 
     @Override
     void run(ProtocolClient client) throws IOException {

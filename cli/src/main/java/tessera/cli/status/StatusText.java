@@ -38,7 +38,9 @@ public final class StatusText {
         .anyMatch(each -> each.lostFiles() > 0 || each.inStore() != Status.InStore.NO_STORE)) {
       text.add(table("SAVED,FILES,LOST,SURVIVES,IN STORE,", status.saved(), StatusText::cells));
     }
-    return text.add(table("JOB,STATE,ROUND,SAVED,OWNER,PRIORITY,", status.jobs(), StatusText::cells)).toString();
+    return text.add(
+            table("JOB,STATE,ROUND,SAVED,OWNER,PRIORITY,", status.jobs(), StatusText::cells))
+        .toString();
   }
 
   /** The jobs whose last round found a worker short of room. */
@@ -101,7 +103,14 @@ public final class StatusText {
 
   private static List<?> cells(Status.Job job) {
     String owner = job.owner().isEmpty() ? "-" : job.owner();
-    return List.of(job.name(), Json.label(job.state()), job.round(), job.savedRound(), owner, job.priority(), holdUp(job));
+    return List.of(
+        job.name(),
+        Json.label(job.state()),
+        job.round(),
+        job.savedRound(),
+        owner,
+        job.priority(),
+        holdUp(job));
   }
 
   /** For the end of a line about a table or a graph. */

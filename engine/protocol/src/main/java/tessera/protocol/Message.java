@@ -165,7 +165,8 @@ public sealed interface Message {
    * From a controller to the leader: a request that came over the HTTP API. It is answered like a
    * {@link ClientRequest}, under the role and the limits of the client's own certificate.
    */
-  record ForwardedRequest(Identity client, boolean anyOwner, ClientRequest request) implements Message {}
+  record ForwardedRequest(Identity client, boolean anyOwner, ClientRequest request)
+      implements Message {}
 
   /** From a client: a request that may also cancel, drop or replace what others own. */
   record AnyOwnerRequest(ClientRequest request) implements Message {}

@@ -48,7 +48,18 @@ public record TableInfo(
       int maxValueBytes,
       List<Shard> shards,
       int copies) {
-    this(name, version, job, publishedMillis, columns, declaredColumns, bytes, maxValueBytes, shards, copies, "");
+    this(
+        name,
+        version,
+        job,
+        publishedMillis,
+        columns,
+        declaredColumns,
+        bytes,
+        maxValueBytes,
+        shards,
+        copies,
+        "");
   }
 
   /**

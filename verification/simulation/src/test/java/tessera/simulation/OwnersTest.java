@@ -26,14 +26,17 @@ import tessera.testkit.world.World;
 /** Several people save, replace and drop one table and one graph. */
 class OwnersTest {
   private static final Identity NIGHT = new Identity(Role.SUBMIT, 1, Integer.MAX_VALUE, "night");
-  private static final Identity ANALYST = new Identity(Role.SUBMIT, 2, Integer.MAX_VALUE, "analyst");
-  private static final Identity ADMINISTRATOR = new Identity(Role.NODE, 3, Integer.MAX_VALUE, "nodes");
+  private static final Identity ANALYST =
+      new Identity(Role.SUBMIT, 2, Integer.MAX_VALUE, "analyst");
+  private static final Identity ADMINISTRATOR =
+      new Identity(Role.NODE, 3, Integer.MAX_VALUE, "nodes");
 
   /** It has no name, so what it saves is as an earlier release left it. */
   private static final Identity EARLIER = Identity.ANY_NODE;
 
   private static final String TABLE = "the table";
-  private static final String RANK = "pagerank --input links --no-header --iterations 2 --publish ranks";
+  private static final String RANK =
+      "pagerank --input links --no-header --iterations 2 --publish ranks";
 
   private int submissions;
 
@@ -46,9 +49,12 @@ class OwnersTest {
     try (KeptGraphs graphs = new KeptGraphs(seed)) {
       graphs.writeCrawl(false);
       for (int step = 0; step < 60; step++) {
-        Identity who = random.among(List.of(NIGHT, NIGHT, ANALYST, ANALYST, ADMINISTRATOR, EARLIER));
+        Identity who =
+            random.among(List.of(NIGHT, NIGHT, ANALYST, ANALYST, ADMINISTRATOR, EARLIER));
         boolean anyOwner = random.oneIn(5);
-        String key = random.among(owners.containsKey(BASE) ? List.of(TABLE, BASE, "a", "b") : List.of(TABLE, BASE));
+        String key =
+            random.among(
+                owners.containsKey(BASE) ? List.of(TABLE, BASE, "a", "b") : List.of(TABLE, BASE));
         boolean drops = owners.containsKey(key) && random.oneIn(3);
         String owner = owners.getOrDefault(key, "");
         boolean may =
@@ -59,9 +65,13 @@ class OwnersTest {
 
         graphs.client.actAs(who, anyOwner);
         if (random.oneIn(4)) {
-          graphs.world.eventQueue().after(random.span(1000, 300_000_000), () -> restartControllers(graphs));
+          graphs
+              .world
+              .eventQueue()
+              .after(random.span(1000, 300_000_000), () -> restartControllers(graphs));
         }
-        Optional<String> error = drops ? errorOf(graphs.ask(dropOf(graphs, key))) : save(graphs, key);
+        Optional<String> error =
+            drops ? errorOf(graphs.ask(dropOf(graphs, key))) : save(graphs, key);
 
         assertThat(error.isEmpty()).as("step %d: %s", step, error).isEqualTo(may);
         error.ifPresent(why -> assertThat(why).contains("belongs to " + owner));
@@ -71,7 +81,9 @@ class OwnersTest {
         }
         if (may && drops) {
           owners.remove(key);
-        } else if (may && owner.isEmpty() && !(owners.containsKey(key) && who.isNode())) {
+        } else if (may
+            && List.of("", "nodes").contains(owner)
+            && !(owners.containsKey(key) && who.isNode())) {
           owners.put(key, who.name());
         }
         assertThat(ownersIn(graphs)).as("step %d", step).isEqualTo(owners);
@@ -133,14 +145,26 @@ class OwnersTest {
           case BASE -> "import --input links --no-header --keep web";
           default -> "pagerank --graph web --iterations 2 --into " + key;
         };
-    return submit(graphs, "job", command, 1).or(() -> endOf(graphs, "job").failure().map(Failure::message));
+    return submit(graphs, "job", command, 1)
+        .or(() -> endOf(graphs, "job").failure().map(Failure::message));
   }
 
   private Optional<String> submit(KeptGraphs graphs, String name, String command, int workers) {
     List<String> words = List.of(command.split(" ", 0));
     List<String> options = words.subList(1, words.size());
     var spec =
-        new JobSpec(name, ++submissions, words.getFirst(), new byte[0], options, World.SHARED, workers, 2, "", 3, 0);
+        new JobSpec(
+            name,
+            ++submissions,
+            words.getFirst(),
+            new byte[0],
+            options,
+            World.SHARED,
+            workers,
+            2,
+            "",
+            3,
+            0);
     return errorOf(graphs.ask(new Request.Submit(spec)));
   }
 
@@ -162,7 +186,9 @@ class OwnersTest {
   }
 
   private static Optional<String> errorOf(Reply reply) {
-    return reply instanceof Reply.Refused(Failure why) ? Optional.of(why.message()) : Optional.empty();
+    return reply instanceof Reply.Refused(Failure why)
+        ? Optional.of(why.message())
+        : Optional.empty();
   }
 
   private static List<TableInfo> tablesIn(KeptGraphs graphs) {

@@ -406,8 +406,10 @@ public final class ControllerNode {
       switch (message) {
         case Message.Heartbeat heartbeat -> heard(from, heartbeat);
         case Message.Heartbeats batch -> heard(from, batch);
-        case Message.ClientRequest ask -> from.peer().ifPresent(asker -> asked(from, asker, false, ask));
-        case Message.AnyOwnerRequest(var ask) -> from.peer().ifPresent(asker -> asked(from, asker, true, ask));
+        case Message.ClientRequest ask ->
+            from.peer().ifPresent(asker -> asked(from, asker, false, ask));
+        case Message.AnyOwnerRequest(var ask) ->
+            from.peer().ifPresent(asker -> asked(from, asker, true, ask));
         case Message.ForwardedRequest forwarded ->
             asked(from, forwarded.client(), forwarded.anyOwner(), forwarded.request());
 

@@ -133,10 +133,17 @@ final class Restore extends BackupOperation {
           case BackupContents.Job job -> checkJob(job);
           case BackupContents.Table _ ->
               checkName("published table", catalog.isTaken(request.name()))
-.or(() -> catalog.ownership.refusalOfTable(who, request.name()).map(Reply::error));
+                  .or(
+                      () ->
+                          catalog.ownership.refusalOfTable(who, request.name()).map(Reply::error));
           case BackupContents.Graph _ ->
               checkName("kept graph", catalog.keptInputs.isTaken(request.name()))
-.or(() -> catalog.ownership.refusalOfPieces(who, request.name(), Set.of(KeptInfo.BASE)).map(Reply::error));
+                  .or(
+                      () ->
+                          catalog
+                              .ownership
+                              .refusalOfPieces(who, request.name(), Set.of(KeptInfo.BASE))
+                              .map(Reply::error));
         };
 
     pathCheck.ifPresent(check -> check.advance(clock.now()));
@@ -161,7 +168,8 @@ final class Restore extends BackupOperation {
         case BackupContents.Graph graph ->
             recordOnceStored(
                 (saved, changes) ->
-                    catalog.keptInputs.restore(request.name(), who, graph.pieces(), saved, changes));
+                    catalog.keptInputs.restore(
+                        request.name(), who, graph.pieces(), saved, changes));
       }
     }
   }

@@ -59,7 +59,8 @@ final class Submissions {
   /** Each has a driver. */
   private static final int MAX_OPEN = 32;
 
-  private record Submitter(JobSpec spec, Requester who, Optional<byte[]> formerJar, Consumer<Reply> client) {}
+  private record Submitter(
+      JobSpec spec, Requester who, Optional<byte[]> formerJar, Consumer<Reply> client) {}
 
   /**
    * The saved state of a job from a backup, which is durable already.
@@ -284,7 +285,8 @@ final class Submissions {
                   + " is being submitted already; cancel it, or choose another --name"));
     } else if (submitters.containsKey(spec.name()) && admissions.isOpen(spec.name())) {
       // The outcome goes to the latest copy of the request: earlier connections may have closed.
-      Objects.requireNonNull(submitters.put(spec.name(), new Submitter(spec, who, formerJar, client)))
+      Objects.requireNonNull(
+              submitters.put(spec.name(), new Submitter(spec, who, formerJar, client)))
           .client
           .accept(new Reply.Busy());
     } else if (isReserved(spec.name())) {
@@ -498,7 +500,15 @@ final class Submissions {
             then.accept(admitted, changes);
           }
         };
-    admissions.admit(spec, new Admissions.Applicant(who.name(), awaitsRecords(spec), request, job -> catalog.ownership.refusal(who, job.writes()), record, refuse));
+    admissions.admit(
+        spec,
+        new Admissions.Applicant(
+            who.name(),
+            awaitsRecords(spec),
+            request,
+            job -> catalog.ownership.refusal(who, job.writes()),
+            record,
+            refuse));
   }
 
   /** A job is resumed during an outage, and one that has another store is accepted. */
@@ -583,7 +593,8 @@ final class Submissions {
     for (JobRun job : forgotten) {
       reserved.add(job.name());
       if (job.mayRunAgain() && job.name().equals(submitted.spec().name())) {
-        changes.then(() -> LOG.info("{}: the failed job was replaced, by={}", job.name(), who.name()));
+        changes.then(
+            () -> LOG.info("{}: the failed job was replaced, by={}", job.name(), who.name()));
       }
       forgottenResults.add(job.metadata(), changes);
       job.erase(changes);

@@ -75,7 +75,8 @@ class PermissionsTest {
   @Test
   void clientCannotClaimAnotherIdentity() {
     var request = new Message.ClientRequest(1, new Request.Drain("worker-0"));
-    ByteBuffer forged = Frames.head(new Message.ForwardedRequest(Identity.ANY_NODE, false, request));
+    ByteBuffer forged =
+        Frames.head(new Message.ForwardedRequest(Identity.ANY_NODE, false, request));
     assertThatThrownBy(() -> Frames.decode(forged, Role.SUBMIT))
         .hasMessageContaining("only a node");
   }

@@ -386,13 +386,15 @@ public final class Catalog {
   private void answerOnceRecorded(
       Names next, TableVersion version, long number, Term.Changes changes, Consumer<Reply> client) {
     Reply reply = new Reply.Tables(List.of(describe(version, number)));
-    term.write(
-        rename(next, changes.then(term.gate()::expose)), () -> client.accept(reply));
+    term.write(rename(next, changes.then(term.gate()::expose)), () -> client.accept(reply));
   }
 
   /** What clients are told of a version, under one of its numbers. */
   TableInfo describe(TableVersion version, long number) {
-    return version.describe().withVersion(number).withOwner(ownership.ofTable(version.info().name()));
+    return version
+        .describe()
+        .withVersion(number)
+        .withOwner(ownership.ofTable(version.info().name()));
   }
 
   private Term.Changes rename(Names next, Term.Changes changes) {

@@ -45,7 +45,12 @@ public final class JobResults {
     }
     // Somebody else may have taken a name since the job was admitted.
     return conflict
-        .or(() -> catalog.ownership.refusal(job.submitter(), job.writes()).filter(_ -> !written.isEmpty()))
+        .or(
+            () ->
+                catalog
+                    .ownership
+                    .refusal(job.submitter(), job.writes())
+                    .filter(_ -> !written.isEmpty()))
         .or(() -> job.writes().yields() ? whyNotRetried(job) : Optional.empty());
   }
 

@@ -200,10 +200,18 @@ public final class KeptInputs {
 
   /** Adds the durable pieces of a backup to a write. They replace all that had the name. */
   public void restore(
-      String name, Requester who, Map<String, StoredPiece> pieces, Manifest manifest, Term.Changes changes) {
+      String name,
+      Requester who,
+      Map<String, StoredPiece> pieces,
+      Manifest manifest,
+      Term.Changes changes) {
     Set<String> present = intended.of(name).live.keySet();
     own(name, pieces.keySet().stream().filter(present::contains).toList(), who, changes);
-    own(name, pieces.keySet().stream().filter(each -> !present.contains(each)).toList(), who.restoring(), changes);
+    own(
+        name,
+        pieces.keySet().stream().filter(each -> !present.contains(each)).toList(),
+        who.restoring(),
+        changes);
     add(name, pieces, manifest, /* carriesOver= */ false, changes);
   }
 
@@ -311,7 +319,13 @@ public final class KeptInputs {
   }
 
   private void changeIfOwn(
-      String name, Set<String> pieces, String verb, Requester who, Entry next, Term.Changes changes, Consumer<Reply> client) {
+      String name,
+      Set<String> pieces,
+      String verb,
+      Requester who,
+      Entry next,
+      Term.Changes changes,
+      Consumer<Reply> client) {
     Optional<String> refusal = catalog.ownership.refusalOfPieces(who, name, pieces);
     if (refusal.isPresent()) {
       client.accept(Reply.error(refusal.get()));
@@ -321,7 +335,8 @@ public final class KeptInputs {
     term.write(set(name, next, changes), () -> client.accept(new Reply.Accepted()));
   }
 
-  private void rollBack(String name, Map<String, Long> lost, Requester who, Consumer<Reply> client) {
+  private void rollBack(
+      String name, Map<String, Long> lost, Requester who, Consumer<Reply> client) {
     Entry entry = intended.of(name);
     boolean fits =
         lost.containsKey(BASE) || Objects.equals(entry.live.get(BASE), entry.older.get(BASE));

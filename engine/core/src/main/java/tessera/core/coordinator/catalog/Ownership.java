@@ -28,7 +28,7 @@ public final class Ownership {
   private static final Logger LOG = LoggerFactory.getLogger(Ownership.class);
 
   /** By a table's name, or by those of an input and its piece. What has no owner is left out. */
-  private record Recorded(Map<String, String> owners) {}
+  private record Recorded(Map<String, Requester> owners) {}
 
   private final MetadataEntry<Recorded> entry;
 
@@ -38,11 +38,11 @@ public final class Ownership {
 
   /** Empty if it has none. */
   String ofTable(String name) {
-    return owners().getOrDefault(name, "");
+    return nameOf(name).orElse("");
   }
 
   String ofPiece(String input, String piece) {
-    return owners().getOrDefault(keyOf(input, piece), "");
+    return nameOf(keyOf(input, piece)).orElse("");
   }
 
   /** The error, unless it may replace all that a job writes. */
@@ -64,28 +64,32 @@ public final class Ownership {
     }
     return (pieces.contains(BASE) ? List.of(BASE) : pieces)
         .stream()
-        .sorted()
-        .flatMap(
-            piece -> who.refusal(KeptInputs.nameOf(input, piece), ofPiece(input, piece)).stream())
-        .findFirst();
+            .sorted()
+            .flatMap(
+                piece ->
+                    who.refusal(KeptInputs.nameOf(input, piece), ofPiece(input, piece)).stream())
+            .findFirst();
   }
 
   void savedTable(String name, boolean existed, Requester who, Term.Changes changes) {
     saved(name, "the table " + name, existed, who, changes);
   }
 
-  void savedPiece(String input, String piece, boolean existed, Requester who, Term.Changes changes) {
+  void savedPiece(
+      String input, String piece, boolean existed, Requester who, Term.Changes changes) {
     saved(keyOf(input, piece), KeptInputs.nameOf(input, piece), existed, who, changes);
   }
 
-  /** What has no owner gets one, but not by an administrator's repair. */
-  private void saved(String key, String what, boolean existed, Requester who, Term.Changes changes) {
+  /** What is nobody's or an administrator's passes on, since an administrator is never refused. */
+  private void saved(
+      String key, String what, boolean existed, Requester who, Term.Changes changes) {
     if (existed) {
       log(who, "replaced", what, key, changes);
     }
-    if (!owners().containsKey(key) && !who.name().isEmpty() && !(existed && who.isAdministrator())) {
-      Map<String, String> next = new TreeMap<>(owners());
-      next.put(key, who.name());
+    boolean isFree = owners().getOrDefault(key, Requester.NOBODY).isAdministrator();
+    if (isFree && !who.name().isEmpty() && !(existed && who.isAdministrator())) {
+      Map<String, Requester> next = new TreeMap<>(owners());
+      next.put(key, who);
       entry.set(new Recorded(next), changes);
     }
   }
@@ -100,7 +104,7 @@ public final class Ownership {
   }
 
   private void log(Requester who, String verb, String what, String key, Term.Changes changes) {
-    String owner = owners().getOrDefault(key, "nobody");
+    String owner = nameOf(key).orElse("nobody");
     String name = who.name().isEmpty() ? "a job without an owner" : who.name();
     changes.then(() -> LOG.info("{} {} {}, owned by {}", name, verb, what, owner));
   }
@@ -111,17 +115,22 @@ public final class Ownership {
 
   void retainPieces(String input, Collection<String> pieces, Term.Changes changes) {
     String prefix = keyOf(input, BASE);
-    forget(key -> key.startsWith(prefix) && !pieces.contains(key.substring(prefix.length())), changes);
+    forget(
+        key -> key.startsWith(prefix) && !pieces.contains(key.substring(prefix.length())), changes);
   }
 
   private void forget(Predicate<String> keys, Term.Changes changes) {
-    Map<String, String> next = new TreeMap<>(owners());
+    Map<String, Requester> next = new TreeMap<>(owners());
     if (next.keySet().removeIf(keys)) {
       entry.set(new Recorded(next), changes);
     }
   }
 
-  private Map<String, String> owners() {
+  private Optional<String> nameOf(String key) {
+    return Optional.ofNullable(owners().get(key)).map(Requester::name);
+  }
+
+  private Map<String, Requester> owners() {
     return entry.get().map(Recorded::owners).orElse(Map.of());
   }
 
