@@ -26,10 +26,10 @@ public record Requester(String name, boolean isAdministrator, boolean anyOwner) 
 
   /** The error, unless it may change what this owner has. An empty owner is none. */
   public Optional<String> refusal(String what, String owner) {
-    String message =
-        "%s belongs to %s, and these credentials are those of %s; add --any-owner if you mean it";
     return owner.isEmpty() || owner.equals(name) || isAdministrator || anyOwner
         ? Optional.empty()
-        : Optional.of(message.formatted(what, owner, name));
+        : Optional.of(
+            "%s belongs to %s, and these credentials are those of %s; add --any-owner if you mean it"
+                .formatted(what, owner, name));
   }
 }
