@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.stream.Stream;
@@ -66,7 +67,19 @@ public final class HadoopSettings {
   private static final Logger BLOCK_READERS =
       Logger.getLogger("org.apache.hadoop.hdfs.client.impl.BlockReaderFactory");
 
+  private static boolean everLoaded;
+
   private HadoopSettings() {}
+
+  /**
+   * Runs the work unless Hadoop has been used, and holds any use back meanwhile. Two threads that
+   * initialise the same classes in different orders can deadlock.
+   */
+  static synchronized void ifUnused(Callable<?> work) throws Exception {
+    if (!everLoaded) {
+      work.call();
+    }
+  }
 
   /**
    * Loads the settings.
@@ -78,7 +91,9 @@ public final class HadoopSettings {
     return load(siteDirectory(), onlyForHdfs);
   }
 
-  static Configuration load(Optional<Path> site, boolean onlyForHdfs) throws IOException {
+  static synchronized Configuration load(Optional<Path> site, boolean onlyForHdfs)
+      throws IOException {
+    everLoaded = true;
     NATIVE_CODE.setLevel(Level.SEVERE);
     RPC_CLIENT.setLevel(Level.SEVERE);
     BLOCK_READERS.setLevel(Level.SEVERE);

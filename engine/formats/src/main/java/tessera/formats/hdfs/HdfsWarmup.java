@@ -36,7 +36,12 @@ public final class HdfsWarmup implements Callable<Boolean> {
           "util.ProtoUtil");
 
   @Override
-  public Boolean call() throws IOException, ClassNotFoundException {
+  public Boolean call() throws Exception {
+    HadoopSettings.ifUnused(HdfsWarmup::load);
+    return true;
+  }
+
+  private static boolean load() throws IOException, ClassNotFoundException {
     Configuration settings = HadoopSettings.load(/* onlyForHdfs= */ true);
     // A client would log in, for good, and there may be no ticket yet.
     if (!UserGroupInformation.isSecurityEnabled()) {
