@@ -23,7 +23,15 @@ Moves away from slow workers were 8 s of the first. This entry is about the rest
 | **Shortcuts open for each pair** that has moved an eighth of a window, and not to all peers at once | Sorted input is fetched from one to four workers, yet the median worker had 218 peers. With nothing to do, a VM with about 300 spent 13.4% of its core outside the job, and one with about 150 spent 10.1% |
 | **On a grid, a bare acknowledgement waits half a second** for a message to carry it. A silent path is noticed that much later | A worker sent one for most batches. On 144 simulated workers a round's 22 batches caused 12 to 24, and now none. The VMs' light rounds suggest half a millisecond for each, or a tenth of a round's processor time |
 
-None of these has been timed alone on real machines.
+**The aim of 25 s is missed.** All but the last change have since run on 248 such VMs, in e2a4563a, which kept its slow workers. These are single warm runs:
+
+| Partitions a worker | Load | Rounds | Output and commit | Together |
+|---|--:|--:|--:|--:|
+| 2, as now | 13.3 | 20.5 | 3.8 | 37.6 |
+| 8, as before | 11.1 | 22.8 | 5.1 | 38.9 |
+
+That difference is less than runs differ by. The median worker still computed for 22 ms of a round of 0.6 s, while hosts took 0.26 s a round from the worst hundredth. So stalled machines decide this job, and not its messages.
+The `crawl` job's median worker had 38 peers. No other change has been timed alone on real machines.
 
 ## What was not
 
