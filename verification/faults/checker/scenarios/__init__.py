@@ -27,6 +27,7 @@ NEEDS = {
     reserves.reserves_on_bad_hardware: ("isolated",),
     reserves.reserves_with_a_store: ("isolated",),
     priorities.giving_way_on_bad_hardware: ("isolated",),
+    priorities.owners_outlast_faults: ("isolated",),
     output_tasks.parts_written_twice: ("isolated", "pyarrow"),
     text_loads.names_between_machines: ("isolated", "pyarrow"),
     text_loads.names_with_a_store: ("isolated", "pyarrow"),

@@ -1,7 +1,9 @@
-"""A job gives way to one of a higher priority, and hardware fails as it stops, waits or goes on."""
+"""Hardware fails as a job gives way to one of a higher priority, and owners outlast faults."""
 
 import itertools
 
+from ..counters import Counters
+from ..faults import hold
 from ..references import undisturbed
 from ..references.ledger import Ledger
 from ..strikes import KINDS, Strikes
@@ -83,3 +85,30 @@ class Rivals:
     def _strike(self, low):
         self.struck += low.status() is None
         self._strikes.at(self._strikes.draw.choice(self._cluster.workers))
+
+
+def owners_outlast_faults(setting):
+    """Bob may not cancel Ann's job or drop her table unasked, whoever leads and whatever was lost."""
+    with setting.cluster(workers=3, isolated=True, controllers=3) as cluster:
+        strikes, claim = Strikes(cluster, setting.seed), cluster.recorder.claim
+        ann, bob = (cluster.commands.grant("submit", setting.directory / name) for name in ("ann", "bob"))
+        counters = Counters(ann, cluster.recorder)
+        publish = ("run", "ledger", *Ledger(1, 1, 10, 10).options, "--publish", "ranks")
+        claim("check", not ann.run(*publish).returncode, "Ann publishes a table")
+        mistakes = [("cancel", "counters"), ("table", "drop", "ranks"), publish]
+        faults = strikes.faults
+        for fault in (
+            lambda: faults.power_loss(cluster.machines),
+            lambda: faults.kill([cluster.leader, cluster.workers[0]], strikes.draw, "empty"),
+            lambda: faults.pause([cluster.leader]),
+        ):
+            strikes.await_safety()
+            hold(fault(), 5)
+            for words in mistakes:
+                result = bob.run(*words)
+                refused = result.returncode and "belongs to ann" in result.stderr
+                claim("owners", refused, f"{words[:3]} is refused: {result.stderr[-200:]}")
+            counters.expect_working("owners", "after Bob's mistakes")
+        claim("owners", not ann.run(*publish).returncode, "Ann replaces her own table")
+        for words in mistakes[:2]:
+            claim("owners", not bob.run(*words, "--any-owner").returncode, f"{words} succeeds with --any-owner")
