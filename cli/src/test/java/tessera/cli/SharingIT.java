@@ -51,7 +51,8 @@ class SharingIT {
     List<Object> ranking = List.of("--input", "generated:web?links=100K", "--iterations", 20);
     cluster.start("run", "pagerank", ranking, "--output", "alone").succeeds();
     long memoryBytes = cluster.client().status().workers().getFirst().processes().memoryBytes();
-    List<Object> most = List.of("--memory", (memoryBytes / 5 * 3 >> 20) + "m", "--min-workers", 3);
+    List<Object> most =
+        List.of("--memory", ((memoryBytes >> 20) / 5 * 3) + "m", "--min-workers", 3);
     Command analyst =
         startHeld("analyst", PageRank.class, "spread", ranking, most, List.of("--priority", -1));
 
