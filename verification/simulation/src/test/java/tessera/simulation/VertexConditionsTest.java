@@ -13,6 +13,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tessera.protocol.Request;
@@ -97,9 +98,9 @@ class VertexConditionsTest {
   }
 
   @ParameterizedTest
-  @EnumSource
-  void jobsSeeTheSubgraphThatTheConditionInduces(Ids ids) {
-    try (Crawl crawl = new Crawl(1 + ids.ordinal(), ids)) {
+  @CsvSource({"1,DENSE", "2,SPARSE", "3,URLS"})
+  void jobsSeeTheSubgraphThatTheConditionInduces(int seed, Ids ids) {
+    try (Crawl crawl = new Crawl(seed, ids)) {
       KeptGraphs graphs = crawl.graphs;
       List<String> jobs =
           List.of(
