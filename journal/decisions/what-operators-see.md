@@ -16,6 +16,9 @@ a serving job showed 14 ms for a round while its client waited 123, one fault ha
 
 So a new leader forgets the stages before it, and a stage of under 1.5 s has no idle share.
 
+**Cost.** PageRank on 600M links between URLs, 24 workers of one thread on 32 cores, in turn, with the same ranks: 40.5, 30.1, 27.2 and 37.9 s before, and 34.9, 30.7, 27.0 and 26.7 s after.
+The first pair had a busy host, and the last run before had an output of 13 s for no known reason. No cost shows in that noise. Nobody watched or scraped during these runs, and no wider cluster was timed.
+
 ## One bar
 
 The first dashboard had a bar for each step, since one bar needs weights. But PageRank's shares on URLs barely depend on the scale:

@@ -96,7 +96,7 @@ class OperatorIT {
                       .containsEntry("tessera_requests_total" + labels + ",outcome=\"error\"}", 1.0)
                       .hasEntrySatisfying(
                           "tessera_request_items_total" + labels + "}",
-                          items -> assertThat(items).isGreaterThan(updates)));
+                          items -> assertThat(items).isGreaterThan((double) updates)));
       assertThat(scrape().get("tessera_request_duration_seconds_sum" + labels + "}")).isPositive();
     }
     cluster.start("cancel", "counters").succeeds();
@@ -122,7 +122,7 @@ class OperatorIT {
         .isPositive();
     for (String node : cluster.client().status().identities().keySet()) {
       double size = series.get("tessera_disk_size_bytes{node=\"" + node + "\"}");
-      assertThat(size).isCloseTo(work.toFile().getTotalSpace(), withinPercentage(10));
+      assertThat(size).isCloseTo((double) work.toFile().getTotalSpace(), withinPercentage(10));
       assertThat(series.get("tessera_disk_free_bytes{node=\"" + node + "\"}")).isBetween(1.0, size);
     }
     assertThat(series.keySet().stream().map(name -> name.replaceFirst("\\{.*", "")))
@@ -309,8 +309,9 @@ class OperatorIT {
                   - { labels: '{alertname="TesseraFrontierHasNoLeases"}', value: 1 }
                   - { labels: '{alertname="TesseraDiskIsNearlyFull"}', value: 1 }
                   - { labels: '{alertname="TesseraDataHasTooFewCopies"}', value: 1 }
-        """;
-    return Files.writeString(work.resolve("real-test.yml"), test.formatted(RULES, inputs));
+        """
+            .formatted(RULES, inputs);
+    return Files.writeString(work.resolve("real-test.yml"), test);
   }
 
   /** The durations that a text has where a pattern has "%s". */

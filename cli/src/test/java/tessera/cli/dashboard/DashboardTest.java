@@ -59,7 +59,8 @@ class DashboardTest {
       browser.awaitText("figures", "30 of 40", "57.2 s");
       browser.awaitText("aggregates", "change", "log scale", "dangling");
       browser.awaitText("published", "ranks", "2,900,000,000");
-      browser.awaitText("graphs", "web", "40,000,000,000 edges", "trust", "unreadable", "not yet");
+      browser.awaitText(
+          "graphs", "web", "40,000,000,000 edges", "owner ann", "trust", "unreadable", "not yet");
       browser.photograph("dashboard-1000");
 
       assertThat(browser.evaluate("location.search").asText()).isEmpty();

@@ -85,7 +85,7 @@ class JobPageTest {
           name,
           number,
           "pagerank",
-          "",
+          MARKUP,
           -1,
           its,
           round,
@@ -160,7 +160,7 @@ class JobPageTest {
     job.add("fault", 3, Field.of("cause", "worker-1 stopped answering"));
     job.state = JobState.WAITING;
     browser.awaitText("jobs", "priority -1", "giving way to " + MARKUP);
-    browser.awaitText("title", "priority -1");
+    browser.awaitText("title", "owner " + MARKUP + ", priority -1");
     browser.awaitText("barrier", "giving way to " + MARKUP);
     browser.awaitText("whole", "10%, with no estimate");
 
@@ -168,6 +168,9 @@ class JobPageTest {
     job.state = JobState.RUNNING;
     browser.awaitText("incidents", "Went on from round 1, after giving way");
     assertThat(browser.text("incidents")).doesNotContain("known once");
+
+    job.add("cancelled", 10, Field.of("by", MARKUP));
+    browser.awaitText("incidents", "Cancelled by " + MARKUP);
   }
 
   @Test

@@ -134,7 +134,7 @@ class ThousandWorkers implements ClusterSource {
   public List<KeptInfo> keptGraphs() {
     var base =
         new KeptInfo.Piece(
-            KeptInfo.BASE, "", 9, "import", "", 0, 90L << 30, 3, Status.InStore.CURRENT);
+            KeptInfo.BASE, "", 9, "import", "ann", 0, 90L << 30, 3, Status.InStore.CURRENT);
     var trust =
         new KeptInfo.Piece(
             "trust", "double", 11, "seeded", "", 0, 22L << 30, 0, Status.InStore.NOT_YET);

@@ -11,6 +11,8 @@ export const number = (text, tag = 'td') => html(tag, { class: 'number' }, text)
 export const bar = (fraction, name) =>
   cell(html('div', { class: 'bar', style: { width: `${100 * fraction}%`, background: colour(name) } }));
 
+const origin = ({ job, owner }) => cell(job, ' ', faint(owner ? `owner ${owner}` : ''));
+
 function list(id, rows, otherwise, heading) {
   show(id, rows.length === 0 ? faint(otherwise) : html('table', {}, heading, rows.map(cells => html('tr', {}, cells))));
 }
@@ -42,7 +44,7 @@ function lookups(requests) {
 
 export function showPublished(tables, latencyBounds) {
   const rows = tables.map(each => [
-    cell(each.name), cell(each.job), number(count(each.version)), number(each.published ? age((Date.now() - Date.parse(each.published)) / 1000) : '–'),
+    cell(each.name), origin(each), number(count(each.version)), number(each.published ? age((Date.now() - Date.parse(each.published)) / 1000) : '–'),
     number(count(each.rows)), number(bytes(each.bytes)), number(each.copies || 'unreadable'), number(lookups(requestsOf('lookup', each.name, latencyBounds)))]);
   list('published', rows, 'None. A job publishes its result with --publish NAME.',
     html('tr', {}, ['Name', 'From job'].map(name => html('th', {}, name)), ['Version', 'Age', 'Rows', 'Size', 'Copies', 'Lookups'].map(name => number(name, 'th'))));
@@ -52,7 +54,7 @@ const IN_STORE = { no_store: '–', not_yet: 'not yet', older: 'an older version
 
 export function showGraphs(graphs) {
   const row = (name, about, piece) => [
-    cell(name, ' ', faint(about)), cell(piece.job), number(count(piece.version)), number(bytes(piece.bytes)),
+    cell(name, ' ', faint(about)), origin(piece), number(count(piece.version)), number(bytes(piece.bytes)),
     number(piece.copies || 'unreadable'), number(IN_STORE[piece.in_store])];
   const rows = graphs.flatMap(graph => [
     row(html('b', {}, graph.name), `${count(graph.vertices)} vertices, ${count(graph.edges)} edges`, graph),

@@ -28,6 +28,8 @@ function story(event, events) {
       return `Moved partitions in ${seconds(event.seconds)}, with no rollback: ${event.cause}`;
     case 'continued':
       return `Went on from round ${event.round}, after giving way`;
+    case 'cancelled':
+      return event.by ? `Cancelled by ${event.by}` : '';
     case 'slow_machine':
       return `${event.worker} has a slow ${event.resource}: ${event.message}`;
     case 'bad_copy':
