@@ -33,6 +33,8 @@ Steps that an epoch's end cuts short now log their time under `-Dtessera.steps=t
 
 Two older faults showed once the simulator's timing had shifted. A death while rows were sampled counted the wait for its detection as work that was kept. And a copy to the store that ended just as the output began cancelled the store's rest, so the last checkpoint was copied beside the output.
 
+On five one-thread workers with 117M links of URLs, a death halfway through that step left the same ranks in three runs. The machine was too busy to time them.
+
 ## Not built
 
 | Option | Why not |

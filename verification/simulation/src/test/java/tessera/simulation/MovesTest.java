@@ -170,6 +170,41 @@ class MovesTest {
     }
   }
 
+  /** The whole load then counts as a recovery. */
+  @Test
+  void loadThatHasLostAWorkerLeavesASlowOneOutByOneMove() {
+    Latencies usual = Latencies.USUAL;
+    Latencies longTasks =
+        new Latencies(
+            usual.loop(),
+            SECOND / 2,
+            usual.kernel(),
+            usual.network(),
+            usual.disk(),
+            usual.metadata());
+    try (World world = new World(new SeededRandom(1), longTasks)) {
+      cluster = new Cluster(world, ClusterShape.plain(12));
+      links().forEach(world.shared()::put);
+      cluster.offer("job", PageRank::new);
+      List<String> options =
+          List.of("--input=links", "--iterations=1", "--output=" + SingleJobRun.OUTPUT);
+      JobSpec spec =
+          new JobSpec("job", 1, "job", new byte[0], options, World.SHARED, 1, 5, "", 96, 0);
+      Consumer<String> strike =
+          phase -> {
+            if (phase.equals("LOAD in epoch 1")) {
+              world.eventQueue().after(0, cluster.workers().get(2)::kill);
+              cluster.workers().get(5).setSlowness(10);
+            }
+          };
+      world.addObserver(new Phases(strike));
+      Ending ending = SingleJobRun.runToEnd(world, new Submission(cluster, spec)).requireDone();
+
+      assertThat(figures(ending, "recovery", "workers")).containsExactly(10.0);
+      assertThat(phases).contains("Begin in epoch 3").doesNotContain("Begin in epoch 4");
+    }
+  }
+
   @Test
   void nothingMovesOnAnEvenCluster() {
     rounds = 200;

@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.core.shuffle.ShuffleSettings;
 import tessera.graph.saved.Import;
 import tessera.jobs.pagerank.PageRank;
@@ -38,6 +39,10 @@ class TextIdFaultsTest {
   private static final ClusterShape SHAPE =
       new ClusterShape(3, 5, 3, 0, 2 * SECOND, ShuffleSettings.DEFAULT);
   private static final int PAGES = 400;
+
+  /** About how long slowed workers take to build and draft their partitions. */
+  private static final long STEP_NANOS = SECOND;
+
   private static final String EDGES = World.SHARED + "/edges";
   private static final String SAVED = World.SHARED + "/saved";
   private static final String CHANGES = "--changes=" + World.SHARED + "/changes";
@@ -113,6 +118,41 @@ class TextIdFaultsTest {
             .as("%s after %d ns", fault, delay)
             .isEqualTo(expected);
       }
+    }
+  }
+
+  /**
+   * Survivors then go on with their tasks, fetch early and draft while the lost rows are made
+   * again. A second death may find a draft that has yielded to a task.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void deathsWhilePartitionsAreBuiltAndLaidOutLeaveTheSameRanks(long seed) {
+    List<String> options =
+        Stream.concat(optionsFor("files").stream(), Stream.of("--iterations=2")).toList();
+    SingleJobRun job = new SingleJobRun(PageRank::new, options, files);
+    List<String> expected = Lines.ofParts(job.run(1, 1, 0, _ -> {}).requireDone().files());
+    Random moments = new Random(seed);
+
+    for (int run = 0; run < 12; run++) {
+      long first = moments.nextLong(STEP_NANOS);
+      long second = first + moments.nextLong(20 * STEP_NANOS);
+      Consumer<Cluster> deaths =
+          cluster -> {
+            cluster.workers().forEach(each -> each.setSlowness(moments.nextInt(100, 300)));
+            cluster.world().eventQueue().after(first, cluster.workers().get(1)::kill);
+            cluster.world().eventQueue().after(second, cluster.workers().get(4)::kill);
+          };
+      SingleJobRun.Ending ending =
+          job.run(
+              SHAPE.withWorkers(8),
+              8 * 10,
+              moments.nextLong(),
+              stage ->
+                  onceBegun(
+                      "building partitions", stage.cluster(), _ -> deaths.accept(stage.cluster())));
+
+      assertThat(Lines.ofParts(ending.requireDone().files())).as("run %d", run).isEqualTo(expected);
     }
   }
 

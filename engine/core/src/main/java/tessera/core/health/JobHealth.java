@@ -318,16 +318,23 @@ public final class JobHealth {
     Map<Member, Suspect> present = new LinkedHashMap<>(suspects);
     present.keySet().removeIf(this::hasGotWell);
     present.replaceAll((_, each) -> each.less(excused));
-    if (present.values().stream().allMatch(each -> Judge.decide(each, costs) == Action.STAY)) {
-      return Action.STAY;
-    }
-    // If the job moves anyway, it costs little more to leave out the others that it waited for.
-    present.values().stream()
-        .filter(each -> each.waitedSeconds() >= Judge.LEAST_MOVE_SECONDS)
-        .forEach(each -> ledger.nameSlow(each.finding()));
     // Each new epoch loads the machines and may make another look slow, so removals back off.
     int recent = removals.isActive(ledger.now()) ? removals.failures() : 0;
-    Judge.Costs raised = costs.plus(abandonedSeconds + (recent < 2 ? 0 : 1 << Math.min(recent, 6)));
+    double backOff = recent < 2 ? 0 : 1 << Math.min(recent, 6);
+    // Whoever is named goes with the next move, even if it has got well by then.
+    Judge.Costs ofNaming = costs.plus(serves ? 0 : backOff);
+    if (present.values().stream().allMatch(each -> Judge.decide(each, ofNaming) == Action.STAY)) {
+      return Action.STAY;
+    }
+    // If the job moves anyway, it costs little more to leave out the others that it waited for. But
+    // a batch job's takers bear their work to the end, so it keeps those that cost it far less.
+    double most = present.values().stream().mapToDouble(Suspect::waitedSeconds).max().orElseThrow();
+    double least = Math.max(Judge.LEAST_MOVE_SECONDS, serves ? 0 : most / 2);
+    present.values().stream()
+        .filter(
+            each -> each.waitedSeconds() >= least || Judge.decide(each, ofNaming) != Action.STAY)
+        .forEach(each -> ledger.nameSlow(each.finding()));
+    Judge.Costs raised = costs.plus(abandonedSeconds + backOff);
     double ageSeconds = (ledger.now() - begunTick) * TICK_SECONDS;
     return spared(available, 1).stream()
         .filter(present::containsKey)

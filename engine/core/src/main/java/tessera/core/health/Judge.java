@@ -34,6 +34,9 @@ public final class Judge {
   /** From the start of a fault until the leader has a whole sample of it. */
   private static final double REPORTING_SECONDS = 1;
 
+  /** Members that are slow together are each charged in full, so less than this is not believed. */
+  private static final double LEAST_PACE_WITHOUT = 0.5;
+
   /** What a job does about its members. */
   public enum Action {
     STAY,
@@ -116,7 +119,8 @@ public final class Judge {
             ? 1
             : costs.remainingSeconds / suspect.slowSeconds;
     double paceWithout =
-        Math.max(0, 1 - suspect.waitedSeconds / Math.max(1e-9, suspect.slowSeconds));
+        Math.max(
+            LEAST_PACE_WITHOUT, 1 - suspect.waitedSeconds / Math.max(1e-9, suspect.slowSeconds));
     double spare =
         toCome * suspect.waitedSeconds - LEAST_MOVE_SECONDS - paceWithout * costs.resumingSeconds;
     boolean worthRemaking = spare >= costs.remakeSeconds;

@@ -408,7 +408,10 @@ class StagesTest {
                 1,
                 (thread, _) -> {
                   ran.add("sequel");
-                  for (boolean first = begun.complete(true); first; ) {
+                  if (!begun.complete(true)) {
+                    return;
+                  }
+                  while (true) {
                     thread.checkAborted();
                   }
                 });

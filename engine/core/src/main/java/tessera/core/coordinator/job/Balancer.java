@@ -14,6 +14,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.coordinator.assignment.Assignment;
 import tessera.core.coordinator.assignment.Balance;
+import tessera.core.health.Judge;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.JobMetadata.Owners;
 import tessera.protocol.Member;
@@ -202,8 +203,10 @@ final class Balancer {
   Verdict verdictOn(Owners aim, boolean stillPreparing, double checkpointSeconds) {
     disturbedWindow = stillPreparing ? times.count() + 1 : disturbedWindow;
     if (times.windows().isEmpty()) {
-      // A worker that was late in the load may be no later than others in the rounds.
-      Verdict hoped = times.hasMeasured() ? Verdict.PAYS : Verdict.NOT_YET_KNOWN;
+      // A worker that was late in the load may be no later than others in the rounds. Finding out
+      // costs a slow round, which is worth it only where an epoch is dear.
+      boolean dear = epochSeconds(members.size()) > Judge.LEAST_MOVE_SECONDS;
+      Verdict hoped = dear && !times.hasMeasured() ? Verdict.NOT_YET_KNOWN : Verdict.PAYS;
       return roundsLeft > 0 ? hoped : Verdict.WILL_NOT_PAY;
     }
     Forecast now = forecast(Assignment.survivingOwners(aim, members), members, checkpointSeconds);

@@ -228,6 +228,10 @@ final class EpochMembers {
     return aim;
   }
 
+  boolean isAimDue() {
+    return aim.isPresent() && aimIsDue;
+  }
+
   boolean isTight() {
     return tight;
   }

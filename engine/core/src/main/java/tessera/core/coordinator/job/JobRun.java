@@ -91,6 +91,7 @@ public final class JobRun implements Launcher.Listener {
   private boolean stalled;
 
   private boolean hadEpoch;
+  private boolean endedByChoice;
   private boolean over;
 
   /** Every epoch with a lower stamp has ended. Workers that are still in one leave it. */
@@ -241,6 +242,7 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private void replaceEpoch(String cause, boolean fault) {
+    endedByChoice = !fault;
     closeEpoch();
     downtime.began(cause, fault);
     state = JobState.RECOVERING;
@@ -271,7 +273,9 @@ public final class JobRun implements Launcher.Listener {
     } else if (clock.now() >= notBeforeTick
         && !readiness.yieldsToServingJob()
         && !dataset().isRecording()) {
-      if (members.tryChoose(candidates, downtime.isRebalancing())) {
+      // A move may be prepared and made before a recovery has ended, as in a long first load.
+      boolean moving = downtime.isRebalancing() || (endedByChoice && members.isAimDue());
+      if (members.tryChoose(candidates, moving)) {
         begin();
       } else {
         waitingFor = executors.describeWait(candidates);
@@ -327,6 +331,7 @@ public final class JobRun implements Launcher.Listener {
     state = downtime.isOn() ? JobState.RECOVERING : JobState.RUNNING;
     waitingFor = "";
     hadEpoch = true;
+    endedByChoice = false;
     attempts.epochBegan();
     downtime.epochBegan();
     preemption.epochBegan();

@@ -269,8 +269,7 @@ final class Preparation {
     Set<Member> awaited = barrier.stragglers();
     boolean onlyGivers = !awaited.isEmpty() && Collections.disjoint(awaited, owning);
     giversAwaitedTicks += onlyGivers ? 1 : 0;
-    return onlyGivers
-        && giversAwaitedTicks >= Balancer.epochSeconds(members.size()) * Ticks.PER_SECOND;
+    return giversAwaitedTicks >= Balancer.epochSeconds(members.size()) * Ticks.PER_SECOND;
   }
 
   /** Rounds also go on while an earlier checkpoint is in flight, since the move needs its own. */

@@ -444,7 +444,7 @@ final class Rebalancing {
       prepareToLose(unwanted, available, least);
     } else if (preparation.cause().isEmpty()) {
       return restored
-          ? betterOwners(health.chooseAgain(available, least))
+          ? betterOwners(worthTrying(available, least))
           : helpWithLoad(health.choose(available, least)).or(this::relieveLateOwners);
     }
     return preparation.takeIfDue().map(cause -> new PendingMove(cause, now, List.of()));
@@ -495,6 +495,18 @@ final class Rebalancing {
       return Optional.empty();
     }
     return preparation.takeIfDue().map(cause -> new PendingMove(cause, now, slow));
+  }
+
+  /** A worker that was left out may have to be again, so its share of the rest must repay that. */
+  private List<Member> worthTrying(List<Member> available, int least) {
+    List<Member> chosen = health.choose(available, least);
+    List<Member> again = health.chooseAgain(available, least);
+    Judge.Costs costs = costs();
+    double gain =
+        costs.remainingSeconds() * Math.max(1, again.size() - chosen.size()) / again.size();
+    return gain >= Judge.LEAST_MOVE_SECONDS + costs.reloadSeconds() + costs.resumingSeconds()
+        ? again
+        : chosen;
   }
 
   /** For a move that has nothing to fetch, or nowhere to fetch it from. */
