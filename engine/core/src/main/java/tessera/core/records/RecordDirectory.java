@@ -11,6 +11,7 @@ import java.util.TreeMap;
 import tessera.core.metadata.Ancestry;
 import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
+import tessera.core.store.PathCheck;
 import tessera.internal.volume.Volume;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Volumes;
@@ -118,16 +119,18 @@ public record RecordDirectory(FileStore files, String store, String name) {
    * directory that had them. Another file system at the same path would hide a later owner.
    *
    * @param earlier what was on the way to the store while it had the records
+   * @param wasMarked whether a command has {@linkplain #mark marked} the store
    */
-  void requireSameStore(Volumes earlier) throws IOException {
+  void requireSameStore(Volumes earlier, boolean wasMarked) throws IOException {
     if (!store.startsWith("/") || files.describe(location()).isPresent()) {
       return;
     }
-    Volume found = Volumes.at(List.of(store), files.mounts()).byDirectory().get(store);
-    Volume before = earlier.byDirectory().get(store);
-    // Records that were written under a bare mount point move to the share once that is mounted.
-    boolean cameLate = found != null && found.shared() && before != null && !before.shared();
-    if (found == null || !(found.equals(before) || cameLate)) {
+    Volumes now = Volumes.at(List.of(store), files.mounts());
+    Volume found = now.byDirectory().get(store);
+    boolean isSame = found != null && found.equals(earlier.byDirectory().get(store));
+    // An upgrade may have put them under a bare mount point. They move once the store is mounted.
+    boolean wasMountedLate = !wasMarked && PathCheck.lacksMount(earlier, now, store);
+    if (!isSame && !wasMountedLate) {
       throw new IOException(
           "it finds none of them in %s; mount it, or if the store is lost for good, run \"mkdir -p %s\""
               .formatted(store, location()));

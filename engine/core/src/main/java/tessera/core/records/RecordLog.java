@@ -419,11 +419,11 @@ final class RecordLog implements MetadataStore, RecordGate {
               throw new IOException("it lacks the file system of " + store + "; mount it there");
             }
             if (mayBeErased) {
-              records.requireStore(store.equals(settings.markedStore()));
+              records.requireStore(wasMarked());
             }
             Optional<Owner> owner = records.owner();
             if (owner.isEmpty() && earlier.isPresent()) {
-              records.requireSameStore(earlier.get());
+              records.requireSameStore(earlier.get(), wasMarked());
             }
             return expected.isPresent() && expected.equals(owner)
                 ? Optional.<Survey>empty()
@@ -442,6 +442,10 @@ final class RecordLog implements MetadataStore, RecordGate {
             }
           },
           () -> {});
+    }
+
+    private boolean wasMarked() {
+      return store.equals(settings.markedStore());
     }
 
     private void saw(long nanos) {
@@ -479,7 +483,7 @@ final class RecordLog implements MetadataStore, RecordGate {
           "claim-records",
           () -> {
             if (earlier.isPresent()) {
-              records.requireSameStore(earlier.get());
+              records.requireSameStore(earlier.get(), wasMarked());
             }
             return records.setOwner(next);
           },

@@ -61,7 +61,7 @@ public final class PathCheck {
    * Whether a machine has found its own disk on the way to a directory, where another file system
    * is expected that is mounted nearer to it.
    */
-  static boolean lacksMount(Volumes found, Volumes expected, String directory) {
+  public static boolean lacksMount(Volumes found, Volumes expected, String directory) {
     Volume wanted = expected.byDirectory().get(directory);
     List<String> paths = Volumes.upFrom(directory);
     for (int up = 0; wanted != null && up < paths.size(); up++) {
