@@ -6,6 +6,7 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 
 ## Other leads
 
+- **Seen once,** in [`ordered_frontier` on overloaded cores](checks/ab0fbc26a.md#failures): a cold gateway reset a `GetURLs` call whose one URL had not left within a second. That URL and its queue then wait for the whole term. A grace that grows with the term might do.
 - **Seen once:** under notice, `graph export` waited 25 s for one partition.
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
 - **Seen once:** after `--from-store` on fewer workers, the first job that published took 19 s in place of 4.
