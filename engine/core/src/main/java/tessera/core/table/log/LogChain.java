@@ -2,13 +2,16 @@ package tessera.core.table.log;
 
 import java.util.ArrayList;
 import java.util.List;
-import tessera.api.Partitioner;
 import tessera.core.table.partition.Segment;
 
 /**
  * The saved form of a {@link LogMap}: each segment is a range of its log. A segment goes when the
  * log's tail has passed it, and a run of small recent ones is written again as one. So the number
  * of segments grows with the logarithm of the log's size, which its worker's memory bounds.
+ *
+ * <p>A worker's chains share each checkpoint's file, and all join their runs in the same
+ * checkpoints. So most files soon die whole, and the others have few dead segments. Otherwise every
+ * file would be half dead, and freeing them would write more than the tables do.
  */
 final class LogChain {
   /** The fewest older segments worth writing again. */
@@ -26,6 +29,10 @@ final class LogChain {
   private static final int LONG_RUN_LIMIT_BYTES = 1 << 20;
 
   private static final int MIN_LONG_RUN = 24;
+
+  // In checkpoints: how often runs are joined, and how often long ones.
+  private static final int PERIOD = MIN_RUN + 1;
+  private static final int LONG_PERIOD = 4 * PERIOD;
 
   /** A long run is at most so many times the new segment, so a small change stays quick to save. */
   private static final int LONG_RUN_FACTOR = 512;
@@ -45,6 +52,9 @@ final class LogChain {
 
   /** Whether the newest segment lists changed keys, which a quiet round must then take back. */
   private boolean savedChanges;
+
+  /** The number of the checkpoint that added the newest segment. */
+  private long lastCheckpoint;
 
   LogChain(LogMap map) {
     this.map = map;
@@ -104,8 +114,12 @@ final class LogChain {
     savedBytes = 0;
   }
 
-  /** The next segment, which also lists the keys that the last round changed. */
-  Segment next(long[] changed) {
+  /**
+   * The next segment, which also lists the keys that the last round changed.
+   *
+   * @param checkpoint its number, as the worker's other chains count too
+   */
+  Segment next(long[] changed, long checkpoint) {
     Log log = map.log();
     map.seal();
     int dropsOldest = forgotten;
@@ -122,7 +136,8 @@ final class LogChain {
       return new Segment(dropsOldest, 0, _ -> {}, () -> {});
     }
     savedChanges = changed.length > 0;
-    int dropsNewest = runToReplace(bytes);
+    int dropsNewest = runToReplace(bytes, checkpoint);
+    lastCheckpoint = checkpoint;
     for (int i = 0; i < dropsNewest; i++) {
       Range replaced = ranges.removeLast();
       from = Math.max(replaced.from(), log.tail());
@@ -135,9 +150,15 @@ final class LogChain {
   }
 
   /** The longest run whose oldest segment is a small part of it, so rewriting makes headway. */
-  private int runToReplace(long newBytes) {
-    long limit = Math.max(MIN_RUN_LIMIT_BYTES, map.log().recordBytes() / RUN_FRACTION);
-    long longLimit = Math.min(LONG_RUN_LIMIT_BYTES, LONG_RUN_FACTOR * newBytes);
+  private int runToReplace(long newBytes, long checkpoint) {
+    if (!beginsPeriod(checkpoint, PERIOD)) {
+      return 0;
+    }
+    boolean mayBeLong = beginsPeriod(checkpoint, LONG_PERIOD);
+    boolean awaitsLongRun = !mayBeLong && newBytes <= LONG_RUN_LIMIT_BYTES / LONG_PERIOD;
+    long limit =
+        Math.max(MIN_RUN_LIMIT_BYTES, awaitsLongRun ? 0 : map.log().recordBytes() / RUN_FRACTION);
+    long longLimit = mayBeLong ? Math.min(LONG_RUN_LIMIT_BYTES, LONG_RUN_FACTOR * newBytes) : 0;
     long total = newBytes;
     int longest = 0;
     for (int run = 1; run <= ranges.size(); run++) {
@@ -147,15 +168,14 @@ final class LogChain {
         break;
       }
       if ((total <= limit && run >= MIN_RUN && 4 * oldest <= total)
-          || (run >= leastLongRun() && 16 * oldest <= total)) {
+          || (run >= MIN_LONG_RUN && 16 * oldest <= total)) {
         longest = run;
       }
     }
     return longest;
   }
 
-  /** It differs between chains, or all would be written again in the same checkpoint. */
-  private int leastLongRun() {
-    return MIN_LONG_RUN + Math.floorMod(Partitioner.mix(ranges.getFirst().to()), MIN_LONG_RUN / 2);
+  private boolean beginsPeriod(long checkpoint, int period) {
+    return Math.floorDiv(checkpoint, period) != Math.floorDiv(lastCheckpoint, period);
   }
 }

@@ -96,6 +96,9 @@ abstract sealed class LogPartition implements TablePartition
   /** How many it has, while it has runs. */
   private long entries;
 
+  /** How many it has been saved in during this epoch. */
+  private long checkpoints;
+
   private boolean keeping;
   private boolean clearing;
 
@@ -390,7 +393,7 @@ abstract sealed class LogPartition implements TablePartition
     if (spilledChain != null) {
       throw new IllegalStateException("a spilled partition is saved in several segments");
     }
-    Segment next = chain.next(changed.toArray());
+    Segment next = chain.next(changed.toArray(), ++checkpoints);
     return valueLongs == 0
         ? next.asLastingSnapshot(table, partition)
         : next.asSnapshot(table, partition);
@@ -401,7 +404,7 @@ abstract sealed class LogPartition implements TablePartition
     if (spilledChain == null) {
       return List.of(snapshot(table, partition));
     }
-    Segment newRange = chain.next(changed.toArray());
+    Segment newRange = chain.next(changed.toArray(), ++checkpoints);
     return spilledChain.next(table, partition, runs, chain, newRange, size(), changedRun != null);
   }
 
@@ -531,6 +534,7 @@ abstract sealed class LogPartition implements TablePartition
   /** Merges do not change what the runs hold, so they are not undone. */
   @Override
   public final synchronized boolean revert(int age) {
+    checkpoints = 0;
     keeping = false;
     clearing = false;
     dropAllWrites();

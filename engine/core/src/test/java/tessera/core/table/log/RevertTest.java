@@ -20,6 +20,7 @@ import tessera.core.table.primitive.LongList;
 class RevertTest {
   private record Saved(Map<Byte, String> entries, List<byte[]> segments) {}
 
+  private long checkpoints;
   private final Random random = new Random(1);
   private final LogMap map = new LogMap();
   private final LogChain chain = new LogChain(map);
@@ -87,7 +88,7 @@ class RevertTest {
 
   /** Also checks that the chain restores the map. */
   private Saved save(Saved base) throws IOException {
-    Segment next = chain.next(new long[0]);
+    Segment next = chain.next(new long[0], ++checkpoints);
     marks.add(true);
     List<byte[]> segments =
         new ArrayList<>(
