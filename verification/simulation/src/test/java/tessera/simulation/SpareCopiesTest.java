@@ -92,15 +92,16 @@ class SpareCopiesTest {
 
   @Test
   void smallSegmentsDoNotEachCostARoundTrip() {
-    counters = new CountersCluster(1, 1, 4, 500);
-    counters.update(60);
+    counters = new CountersCluster(1, 1, 4, 24_000);
+    counters.update(22);
+    assertThat(counters.files()).as("more than the four backlogs may have").hasSizeGreaterThan(64);
     assertThat(spared()).as("before the workers have been stable for 10 s").isEmpty();
     List<Machine> workers = counters.cluster.workers();
     workers.forEach(one -> workers.forEach(other -> one.setDelayTo(other, 250_000_000)));
 
     counters.runFor(20);
 
-    assertThat(spared()).isNotEmpty();
+    assertThat(spared()).hasSizeGreaterThan(16);
     counters.requireEveryUpdate();
   }
 

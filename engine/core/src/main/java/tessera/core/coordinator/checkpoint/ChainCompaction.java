@@ -1,6 +1,7 @@
 package tessera.core.coordinator.checkpoint;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,12 +37,19 @@ import tessera.protocol.SavedFileName;
  *       disk.
  * </ul>
  *
- * <p>Clients wait for each checkpoint of a serving job, so there the work is spread over many.
+ * <p>Clients wait for each checkpoint of a serving job, so there the work is spread over many. But
+ * what is moved shares a file with the checkpoint's new segments, most of which soon die. If every
+ * checkpoint moved a little, every file would become wasteful in its turn. So waste is removed in
+ * batches that are large beside the new segments.
  */
-public record ChainCompaction(
-    int[] owners, Set<String> members, boolean ownDisks, long epoch, long paceBytes) {
+public final class ChainCompaction {
   /** About how much a worker rewrites in one checkpoint of a serving job. */
   private static final long PACE_BYTES = 3 << 20;
+
+  /** A batch is so many times a checkpoint's new bytes, and at most so many times the pace. */
+  private static final int BATCH_FACTOR = 32;
+
+  private static final int MAX_BATCH_PACES = 8;
 
   /** Dead bytes may be this fraction of the live ones, and a few checkpoints' worth besides. */
   private static final int WASTE_FRACTION = 8;
@@ -58,6 +66,23 @@ public record ChainCompaction(
 
   private record Use(SavedFileName file, SegmentRewrite rewrite, long bytes) {}
 
+  private final int[] owners;
+  private final Set<String> members;
+  private final boolean ownDisks;
+  private final long epoch;
+  private final long paceBytes;
+
+  /** About how much of the last checkpoint was its own choice, and so nothing new. */
+  private long lastMovedBytes;
+
+  ChainCompaction(int[] owners, Set<String> members, boolean ownDisks, long epoch, long paceBytes) {
+    this.owners = owners;
+    this.members = members;
+    this.ownDisks = ownDisks;
+    this.epoch = epoch;
+    this.paceBytes = paceBytes;
+  }
+
   public ChainCompaction(EpochPlan plan, long epoch, boolean serves) {
     this(
         plan.owners(),
@@ -65,6 +90,15 @@ public record ChainCompaction(
         plan.spec().savesOnWorkers(),
         epoch,
         serves ? PACE_BYTES : Long.MAX_VALUE);
+  }
+
+  /** The names of the epoch's workers. */
+  public Set<String> members() {
+    return members;
+  }
+
+  long epoch() {
+    return epoch;
   }
 
   /** What each worker is to write again in the checkpoint that follows this one. */
@@ -85,8 +119,11 @@ public record ChainCompaction(
             .sorted(Comparator.comparingInt(file -> file.copiesAmong(members)));
     long[] spent = new long[members.size()];
     Map<SavedFileName, Long> movable = movableBytes(base);
+    long batchBytes = batchBytes(base);
+    List<SavedFile> wasteful = wasteful(base, movable, batchBytes * members.size()).toList();
+    long mostBytes = wasteful.isEmpty() ? paceBytes : Math.max(paceBytes, batchBytes);
     List<SavedFile> toFree =
-        Stream.of(unsafe.stream(), inherited, wasteful(base, movable))
+        Stream.of(unsafe.stream(), inherited, wasteful.stream())
             .flatMap(each -> each)
             .filter(file -> movable.containsKey(file.name()))
             .distinct()
@@ -96,17 +133,26 @@ public record ChainCompaction(
     for (SavedFile file : toFree) {
       for (Use use : uses.getOrDefault(file.name(), List.of())) {
         int owner = owners[use.rewrite.partition()];
-        if (spent[owner] < paceBytes) {
+        if (spent[owner] < mostBytes) {
           spent[owner] += use.bytes;
           chosen.add(use.rewrite);
         }
       }
     }
+    lastMovedBytes = Arrays.stream(spent).sum();
     return chosen.stream()
         .limit(MAX_REWRITES)
         .collect(
             Collectors.groupingBy(
                 each -> owners[each.partition()], TreeMap::new, Collectors.toList()));
+  }
+
+  /** For each worker. A job that does not serve moves all that is due at once, and no more. */
+  private long batchBytes(Manifest base) {
+    long newBytes = Math.max(0, base.bytes() - lastMovedBytes) / members.size();
+    return paceBytes == Long.MAX_VALUE
+        ? 0
+        : Math.min(BATCH_FACTOR * newBytes, MAX_BATCH_PACES * paceBytes);
   }
 
   /** What it takes to do without these files. */
@@ -125,11 +171,11 @@ public record ChainCompaction(
   }
 
   /**
-   * Enough files to bring the waste within its bound, best first. Older files are preferred, as in
+   * Enough files to bring the waste within its bound and to fill a batch, best first. Older files are preferred, as in
    * a log-structured file system: the live data in a young file will soon be dropped anyway.
    */
-  private Stream<SavedFile> wasteful(Manifest base, Map<SavedFileName, Long> movable) {
-    record Waste(SavedFile file, long dead, double worth) {}
+  private Stream<SavedFile> wasteful(Manifest base, Map<SavedFileName, Long> movable, long batchBytes) {
+    record Waste(SavedFile file, long live, long dead, double worth) {}
     List<Waste> wastes = new ArrayList<>();
     long excess = -CHECKPOINTS_OF_SLACK * PACE_BYTES * members.size();
     if (paceBytes < Long.MAX_VALUE) {
@@ -140,7 +186,7 @@ public record ChainCompaction(
       if (live > 0) {
         long dead = file.bytes() - live;
         double age = base.id() - file.name().checkpoint();
-        wastes.add(new Waste(file, dead, age * dead / live));
+        wastes.add(new Waste(file, live, dead, age * dead / live));
         excess += dead - live / WASTE_FRACTION;
       }
     }
@@ -148,11 +194,15 @@ public record ChainCompaction(
       return Stream.empty();
     }
     wastes.sort(Comparator.comparingDouble(Waste::worth).reversed());
-    int needed = 0;
-    for (; excess > 0; needed++) {
-      excess -= wastes.get(needed).dead;
+    List<SavedFile> files = new ArrayList<>();
+    for (Waste waste : wastes) {
+      if (excess > 0 || (batchBytes > 0 && waste.dead > waste.live / WASTE_FRACTION)) {
+        files.add(waste.file);
+        excess -= waste.dead;
+        batchBytes -= waste.live;
+      }
     }
-    return wastes.subList(0, needed).stream().map(Waste::file);
+    return files.stream();
   }
 
   /**

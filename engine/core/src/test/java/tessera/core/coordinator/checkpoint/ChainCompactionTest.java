@@ -84,6 +84,19 @@ class ChainCompactionTest {
   }
 
   @Test
+  void whatIsMovedIsSeldomMovedAgain() {
+    ChainCompaction compaction = epoch(true);
+    long written = 0;
+    for (int i = 0; i < 1000; i++) {
+      save(HERE, compaction.choose(manifest, safeFiles()).getOrDefault(0, List.of()), MB, MB);
+      written += manifest.bytes();
+    }
+
+    assertThat(onDisk()).isLessThan(1250 * MB);
+    assertThat(written).as("2,000 MB that are new, and the live half again").isLessThan(3300 * MB);
+  }
+
+  @Test
   void recentSegmentsOfASpilledPartitionAreNotMovedUntilThereIsMuchWaste() {
     ChainCompaction compaction = epoch(true);
     save(HERE, List.of(), TablePartition.SUMMARY_BYTES, 0);
