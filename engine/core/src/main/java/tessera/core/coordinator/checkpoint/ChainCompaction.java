@@ -57,7 +57,7 @@ public final class ChainCompaction {
   private static final int CHECKPOINTS_OF_SLACK = 4;
 
   /** Twice the most that a serving partition has of recent writes. */
-  private static final long SPILLED_SLACK_BYTES = 32 << 20;
+  private static final long MAX_SLACK_BYTES = 32 << 20;
 
   private static final long SMALL_CHAIN_BYTES = 256 << 10;
 
@@ -196,7 +196,7 @@ public final class ChainCompaction {
     wastes.sort(Comparator.comparingDouble(Waste::worth).reversed());
     List<SavedFile> files = new ArrayList<>();
     for (Waste waste : wastes) {
-      if (excess > 0 || (batchBytes > 0 && waste.dead > waste.live / WASTE_FRACTION)) {
+      if (excess > 0 || (batchBytes > 0 && 2 * waste.dead >= waste.live)) {
         files.add(waste.file);
         excess -= waste.dead;
         batchBytes -= waste.live;
@@ -207,13 +207,15 @@ public final class ChainCompaction {
 
   /**
    * A serving partition that has spilled drops its recent segments whenever it writes a run. They
-   * share files with those of others, which will soon do the same, so they are not worth moving.
+   * share files with those of others, which will soon do the same, so they are not worth moving. One
+   * in memory has some slack too, since joining its segments leaves as many dead bytes as it adds.
    */
   private static long slackOf(Chain chain) {
     boolean hasSpilled =
         !chain.segments().isEmpty()
             && chain.segments().getFirst().bytes() == TablePartition.SUMMARY_BYTES;
-    return hasSpilled ? Math.min(SPILLED_SLACK_BYTES, 2 * bytesOf(chain)) : 0;
+    long bytes = chain.isInput() ? 0 : bytesOf(chain);
+    return Math.min(MAX_SLACK_BYTES, hasSpilled ? 2 * bytes : bytes / 2);
   }
 
   /**
