@@ -171,10 +171,12 @@ public final class ChainCompaction {
   }
 
   /**
-   * Enough files to bring the waste within its bound and to fill a batch, best first. Older files are preferred, as in
-   * a log-structured file system: the live data in a young file will soon be dropped anyway.
+   * Enough files to bring the waste within its bound and to fill a batch, best first. Older files
+   * are preferred, as in a log-structured file system: the live data in a young file will soon be
+   * dropped anyway.
    */
-  private Stream<SavedFile> wasteful(Manifest base, Map<SavedFileName, Long> movable, long batchBytes) {
+  private Stream<SavedFile> wasteful(
+      Manifest base, Map<SavedFileName, Long> movable, long batchBytes) {
     record Waste(SavedFile file, long live, long dead, double worth) {}
     List<Waste> wastes = new ArrayList<>();
     long excess = -CHECKPOINTS_OF_SLACK * PACE_BYTES * members.size();
@@ -207,8 +209,9 @@ public final class ChainCompaction {
 
   /**
    * A serving partition that has spilled drops its recent segments whenever it writes a run. They
-   * share files with those of others, which will soon do the same, so they are not worth moving. One
-   * in memory has some slack too, since joining its segments leaves as many dead bytes as it adds.
+   * share files with those of others, which will soon do the same, so they are not worth moving.
+   * One in memory has some slack too, since joining its segments leaves as many dead bytes as it
+   * adds.
    */
   private static long slackOf(Chain chain) {
     boolean hasSpilled =
