@@ -12,7 +12,6 @@ import tessera.core.metadata.Term;
 import tessera.core.store.Manifest;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event;
-import tessera.protocol.Frames;
 import tessera.protocol.Message;
 import tessera.protocol.Wire;
 import tessera.testkit.cluster.Cluster;
@@ -53,7 +52,7 @@ public final class EpochsStartFromOneRecord extends Invariant implements Observe
   public void sent(Machine from, Machine to, ByteBuffer frame) {
     if (cluster.controllers().contains(from)
         && cluster.isWorker(to)
-        && Frames.decode(frame.duplicate()).message() instanceof Message.Envelope envelope
+        && Envelopes.sentBy(from, frame) instanceof Message.Envelope envelope
         && envelope.body().orElse(null) instanceof EpochMessage.Begin begin) {
       String job = begin.plan().spec().name();
       startsOf(job).checkpoints.put(envelope.epoch(), begin.checkpoint());

@@ -7,7 +7,6 @@ import java.util.function.Predicate;
 import tessera.core.metadata.Term;
 import tessera.protocol.EpochMessage;
 import tessera.protocol.Event;
-import tessera.protocol.Frames;
 import tessera.protocol.JobSpec;
 import tessera.protocol.Message;
 import tessera.testkit.cluster.Cluster;
@@ -37,7 +36,7 @@ public final class LowerJobsGiveWay extends Invariant implements Observer {
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {
     if (!cluster.controllers().contains(from)
-        || !(Frames.decode(frame.duplicate()).message() instanceof Message.Envelope envelope)) {
+        || !(Envelopes.sentBy(from, frame) instanceof Message.Envelope envelope)) {
       return;
     }
     long epoch = envelope.epoch();

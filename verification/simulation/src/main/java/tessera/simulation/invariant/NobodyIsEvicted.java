@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import tessera.protocol.EpochMessage;
-import tessera.protocol.Frames;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.testkit.cluster.Cluster;
@@ -31,7 +30,7 @@ public final class NobodyIsEvicted extends Invariant implements Observer {
   public void sent(Machine from, Machine to, ByteBuffer frame) {
     if (cluster.isWorker(to)
         && !cluster.isWorker(from)
-        && Frames.decode(frame).message() instanceof Message.Envelope envelope
+        && Envelopes.sentBy(from, frame) instanceof Message.Envelope envelope
         && envelope.body().orElse(null) instanceof EpochMessage.Begin begin) {
       List<String> members = begin.plan().members().stream().map(Member::name).toList();
       Epoch before = latest.getOrDefault(envelope.job(), new Epoch(0, List.of()));
