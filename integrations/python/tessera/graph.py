@@ -233,7 +233,8 @@ class Graph:
             for each in self._cluster.tables():
                 temporary = _TEMPORARY_TABLE.fullmatch(each["name"])
                 if temporary and (each["name"] == table.name or int(temporary[1]) < now - _ABANDONED_SECONDS):
-                    with contextlib.suppress(errors.NotFound):
+                    # An abandoned one may belong to other credentials, whose own next call drops it.
+                    with contextlib.suppress(errors.NotFound if each["name"] == table.name else errors.Refused):
                         self._cluster.table(each["name"]).drop()
 
 

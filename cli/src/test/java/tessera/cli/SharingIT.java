@@ -153,6 +153,28 @@ class SharingIT {
     assertThat(job("mine").priority()).isEqualTo(-2);
   }
 
+  @Test
+  void pythonReadsAGraphBesideAResultThatAnotherHasAbandoned() {
+    assumeTrue(Tools.hasPython(8), "needs Python");
+    String script =
+        """
+        import sys
+        sys.path.insert(0, sys.argv[1])
+        import tessera
+        ann, scheduler = tessera.Cluster("ann"), tessera.Cluster("scheduler")
+        ann.graph("read").load(sys.argv[2]).assign(one=1).export(publish="python-result-1-0123abcd")
+        for cluster in scheduler, ann:
+            value = cluster.graph("read").top("one", 1)[0][1]
+            print(value, [each["owner"] for each in cluster.tables() if "python" in each["name"]])
+        ann.graph("read").drop()
+        """;
+
+    List<String> line =
+        List.of("python3", "-Bc", script, Markdown.ROOT + "/integrations/python", SMALL);
+    assertThat(Command.startProgram(work, line).succeeds().out().lines())
+        .containsExactly("1.0 ['ann']", "1.0 []");
+  }
+
   private static void grant(String name) {
     Command.start(work, "cluster", "grant", "cluster", "--role=submit", "--output", name)
         .succeeds();
