@@ -45,3 +45,47 @@ No other invariant changed. The other changes only add tests, or follow a signat
 - `RepairsTest.loadThatIsInterruptedAgainAndAgainComesToLoseNothing` compares its links with a calm run again.
 - `JobProcessesTest.jobThatLeaksBesideALargeOneFailsAlone` depended on which of two growing jobs asked first for over half of the memory. It now lets the leaking job wait, as the manual does. A second reader found it slightly weaker: in that order, the large job is cancelled before the other fails.
 - `BundledJobsIT` compares eleven costs of k-means for ten, since the last pass now reports one.
+
+## From ab0fbc26a to abaa1f031
+
+A second independent check, by reading alone. No test was run. The rewritten `promises.md` was not compared with its earlier form.
+
+### Changed after a failure
+
+| Test | Change | Verdict |
+|---|---|---|
+| `chains_with_a_store` | It waits for a first copy in the store before it erases every worker | Its timing changed. The old form asked for more than is promised, and the wait is a new demand. But it no longer erases all before that copy. Its author has not run the new form |
+| `store_in_files` | A tolerance of 1e-11 for 1e-5 | Its workload changed, because the job ended before its last fault. The faults and the comparison are the same. The old tolerance no longer meets this scenario's faults |
+| Isolated machines | Disks of 1 GiB for 512 MiB | A limit changed, because a frontier takes no URLs with less than 512 MiB free. The checks are the same, but every isolated scenario has more room |
+| `odd_graphs_*`, `kept_*`, `versions_*` | `--columns 0,1,2` | As strict about answers. They no longer show what is bound without the option |
+| `default-store-with-a-final-slash-is-never-made-again` | The set-up makes `records` | As strict: the store is still emptied, that directory included |
+
+### Slightly weaker, or not shown to be as strict
+
+| Test | Verdict |
+|---|---|
+| `PythonIT.examplesInTheGuideRun`, `checker/sharing.py` | Their credentials now have the administrator's name, since tables have owners. The assertions are the same, but neither now runs under a name of its own. The old set-ups show that scripts of earlier releases may be refused |
+| `SpareCopiesTest.smallSegmentsDoNotEachCostARoundTrip` | New since ab0fbc26a. Its workload changed with the product in 1de548796. It asks for more than 16 fourth copies where it asked for one, and checks its backlog. Whether it still fails without `ReadAhead` was not tried |
+| `NoisyMachinesTest` | New, and loosened before it was committed, so there is no earlier form to compare. It allows 6 of 48 workers to go, and any number of moves. It checks neither the answer nor the time |
+| `MovesTest.workerWithASlowDiskIsNotDroppedByAMoveThatHasAnotherReason` | New. It requires that the disk is named slow before the move, so it cannot pass idly. It has one seed, one slowness and two kinds of move |
+
+### As strict, or stricter
+
+| Test | Change |
+|---|---|
+| `AmbiguousTextTest`, `limits.rows` | Two inputs are now refused. `columns.rows` requires those refusals, of the same or a like input. The accepted misreading is narrower |
+| `woken-standby-cancels-later-job` | The client that cancels the first job now submits it too. It also owns the later job, so ownership cannot hide the bug |
+| `PageTest` | Stricter: a real standby replaces a made-up address, and each old assertion stays |
+| `DashboardTest` | Stricter: one more guarded path, and an owner. A shared stub replaces its own |
+| `ZnodeLayoutTest` | Stricter: tag 2 now has a pinned encoding, and 3 is the unknown tag |
+| `Simulation`, `ComparedWorkload` | Priorities have a new range of seeds. These changes leave the draws of other seeds alone |
+
+The other changes add tests, follow a signature, rename, or move shared code. No invariant's condition changed.
+
+### Code that was read too
+
+No loss or wrong answer was found in records as deltas, the frontier's joined and moved segments, tasks that outlive their epoch, pushed rows, or the store's identity.
+
+**A record that stops changing keeps its deltas,** and full pages of events are such records. With made-up events of 200 to 500 bytes, one to a write, a job's 100 pages left 3,700 to 9,800 chunks in `KeyIndex`.
+A new leader reads them one by one. On an external ZooKeeper it also lists them in one answer, which may have 1 MiB by default, and each such job takes up to 116 kB of that.
+So about nine running jobs with 20,000 events each could keep any controller from leading. That was not tried on a ZooKeeper. The embedded one has no such limit.
