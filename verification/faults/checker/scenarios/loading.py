@@ -124,6 +124,7 @@ class Loads:
             self._judge(job, reference)
         if not fault and job.events.of("loaded"):
             self._load_seconds = job.events.of("loaded")[0]["seconds"]
+        return job
 
     def _judge(self, job, reference):
         claim, counts = self._cluster.recorder.claim, reference.counts()

@@ -14,6 +14,14 @@ class CrawlInEitherFormat(Crawl):
         return [f"{self._vertices.get(id, 'unknown:' + id)} {float(rank)}" for id, rank in parquet.fields(content)]
 
 
+class WarmLoads(Loads):
+    """A first load can take four times as long as later ones, so faults are aimed by the shortest."""
+
+    def run(self, reference, fault=None, during=False):
+        job = super().run(reference, fault, during)
+        self._load_seconds = min([self._load_seconds] + [each["seconds"] for each in job.events.of("loaded")])
+
+
 def names_between_machines(setting):
     _run(setting, shuffled=False)
 
@@ -28,7 +36,7 @@ def _run(setting, shuffled, options=()):
     cluster = setting.cluster(workers=4, isolated=True, controllers=3)
     cluster.environment["TESSERA_HEAP"] = "128m"
     with cluster:
-        strikes, loads = Strikes(cluster, setting.seed), Loads(cluster, files, setting.seed, (8, 13))
+        strikes, loads = Strikes(cluster, setting.seed), WarmLoads(cluster, files, setting.seed, (8, 13))
         draw = strikes.draw
 
         def two_faults(job):
