@@ -318,12 +318,7 @@ public final class JobHealth {
     Map<Member, Suspect> present = new LinkedHashMap<>(suspects);
     present.keySet().removeIf(this::hasGotWell);
     present.replaceAll((_, each) -> each.less(excused));
-    // Each new epoch loads the machines and may make another look slow, so removals back off.
-    int recent = removals.isActive(ledger.now()) ? removals.failures() : 0;
-    double backOff = recent < 2 ? 0 : 1 << Math.min(recent, 6);
-    // Whoever is named goes with the next move, even if it has got well by then.
-    Judge.Costs ofNaming = costs.plus(serves ? 0 : backOff);
-    if (present.values().stream().allMatch(each -> Judge.decide(each, ofNaming) == Action.STAY)) {
+    if (present.values().stream().allMatch(each -> Judge.decide(each, costs) == Action.STAY)) {
       return Action.STAY;
     }
     // If the job moves anyway, it costs little more to leave out the others that it waited for. But
@@ -331,9 +326,11 @@ public final class JobHealth {
     double most = present.values().stream().mapToDouble(Suspect::waitedSeconds).max().orElseThrow();
     double least = Math.max(Judge.LEAST_MOVE_SECONDS, serves ? 0 : most / 2);
     present.values().stream()
-        .filter(
-            each -> each.waitedSeconds() >= least || Judge.decide(each, ofNaming) != Action.STAY)
+        .filter(each -> each.waitedSeconds() >= least || Judge.decide(each, costs) != Action.STAY)
         .forEach(each -> ledger.nameSlow(each.finding()));
+    // Each new epoch loads the machines and may make another look slow, so removals back off.
+    int recent = removals.isActive(ledger.now()) ? removals.failures() : 0;
+    double backOff = recent < 2 ? 0 : 1 << Math.min(recent, 6);
     Judge.Costs raised = costs.plus(abandonedSeconds + backOff);
     double ageSeconds = (ledger.now() - begunTick) * TICK_SECONDS;
     return spared(available, 1).stream()
