@@ -25,8 +25,8 @@ final class KeyIndex {
   /** No longer than the name of its chunks would be. */
   private static final int ALWAYS_INLINE_BYTES = 32;
 
-  /** A smaller value is as quickly written whole. */
-  private static final int LEAST_DELTA_VALUE_BYTES = 32 << 10;
+  /** Above a page of events, which would keep its deltas for as long as its job runs. */
+  private static final int LEAST_DELTA_VALUE_BYTES = 128 << 10;
 
   /** The next leader reads and applies them one by one. */
   private static final int MOST_DELTAS = 256;
