@@ -66,6 +66,7 @@ This page is written by journal/make-index.
 - [K-means with its model in tables, and a filter in 16 bits](decisions/kmeans-at-large-k.md)
 - [K-means on a sample, with streamed labels](decisions/kmeans-on-a-sample.md)
 - [A leader that may lack records waits for every known worker](decisions/known-disks.md)
+- [The last four classes that guessed](decisions/last-guesses-about-input.md)
 - [The edge layout in files, and rounds that leave out pages without links](decisions/layout-in-files.md)
 - [Leadership and the metadata store on ZooKeeper](decisions/leadership.md)
 - [Leiden and deduplication, with the same result on any cluster](decisions/leiden-and-dedup.md)
@@ -75,6 +76,7 @@ This page is written by journal/make-index.
 - [The load as tasks](decisions/load-as-tasks.md)
 - [The memory of a graph's load, and of the job after it](decisions/load-memory.md)
 - [The load on wide clusters, and what is left of its cost](decisions/load-on-wide-clusters.md)
+- [A growing frontier's manifest is kept short, and written as differences](decisions/manifest-of-a-growing-frontier.md)
 - [Four places still match the text of a message](decisions/matching-text.md)
 - [Deciding who is dead, and what follows](decisions/membership.md)
 - [The merge of names on large clusters](decisions/merge-at-scale.md)
@@ -102,6 +104,7 @@ This page is written by journal/make-index.
 - [Ownership of an output, held in the store](decisions/output-ownership.md)
 - [Computing while totals travel](decisions/overlap-in-rounds.md)
 - [`--overwrite` removes only what a job wrote](decisions/overwrite.md)
+- [An owner is the name of some credentials, and keeps a name until it is dropped](decisions/owners.md)
 - [Parquet by column, and numbers by the JDK](decisions/parquet-output.md)
 - [Built partitions as files](decisions/partition-files.md)
 - [The critical path of a recovery and of a move](decisions/path-of-a-recovery.md)
@@ -109,7 +112,9 @@ This page is written by journal/make-index.
 - [Plain updates, and the other operations on tables](decisions/plain-updates.md)
 - [Predicted changes](decisions/predicted-changes.md)
 - [What is known of a copy](decisions/presence-of-copies.md)
+- [A lower job gives way as in a move, and gives up its executors](decisions/priorities.md)
 - [Published tables](decisions/published-tables.md)
+- [Questioning a kept graph](decisions/questioning-a-graph.md)
 - [Looking after saved data when its job is not running](decisions/re-replication.md)
 - [Reads outlast the store by a lease of 30 s](decisions/read-lease.md)
 - [Read the store's copy before turning to it](decisions/reading-the-store-first.md)
@@ -139,8 +144,10 @@ This page is written by journal/make-index.
 - [A simulator that runs the real engine](decisions/simulator.md)
 - [A generated crawl in the order of fetching](decisions/sites-generator.md)
 - [Checkpoints that wait for no single disk](decisions/slow-holders.md)
+- [Slow machines among hundreds](decisions/slow-machines-among-hundreds.md)
 - [Slow machines](decisions/slow-machines.md)
 - [Slow rereads, a slow second output, and spans](decisions/slow-rereads-and-spans.md)
+- [Fixed costs on hundreds of small machines](decisions/small-jobs-on-wide-clusters.md)
 - [Where a checkpoint cuts the job](decisions/snapshot-cut.md)
 - [One load: sorted rows in local files](decisions/sorted-rows.md)
 - [Hashed tables spill to sorted runs](decisions/sorted-runs.md)
@@ -165,8 +172,10 @@ This page is written by journal/make-index.
 - [Checkpoints that named a file with two copies](decisions/under-replicated-files.md)
 - [Menus, the sort of names and Parquet: URLs against their floors](decisions/urls-against-their-floors.md)
 - [Standard terms, and modules that say what they do](decisions/vocabulary-and-layout.md)
+- [What workers do while they wait for a repair](decisions/waiting-for-a-repair.md)
 - [A majority on new disks waits for an operator](decisions/waiting-for-an-operator.md)
 - [Warming an executor before its first job](decisions/warm-executors.md)
+- [Alerts, and a dashboard that answers for the whole job](decisions/what-operators-see.md)
 - [What revoking a node replaces](decisions/what-revoking-replaces.md)
 - [Work follows speed, by one kind of move](decisions/work-follows-speed.md)
 - [Leases let one controller of three prove that it missed nothing](decisions/write-leases.md)
@@ -198,13 +207,16 @@ This page is written by journal/make-index.
 - [The new design on 496 real machines](measurements/on-496-machines.md)
 - [PageRank on one machine, before the first release](measurements/one-machine-before-the-first-release.md)
 - [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
+- [Tables and other jobs, in turn with 0.3.0](measurements/other-jobs-against-0.3.0.md)
 - [The first measurements on one machine](measurements/performance-first-results.md)
 - [What became of the 136 entries of a review of 0.2.0](measurements/review-of-0.2.0.md)
 - [Rival clusters on a mount that caches did not mix their files](measurements/rival-clusters-on-a-caching-mount.md)
 - [The first measurements on 8 to 600 machines](measurements/scale-first-results.md)
 - [What broke first at each size](measurements/scale.md)
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
+- [The customer's cluster](measurements/the-customers-cluster.md)
 - [The target's first runs under faults](measurements/the-target-at-8bd404e9.md)
+- [The target on a new seed](measurements/the-target-on-a-new-seed.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
 - [Vectors and a frontier on many machines](measurements/vectors-and-frontier-on-many-machines.md)
 - [What a byte costs on real machines](measurements/what-a-byte-costs.md)
@@ -212,6 +224,7 @@ This page is written by journal/make-index.
 
 ## Checks
 
+- [What Tessera promises (commit 13fc7636)](checks/13fc7636-promises.md)
 - [The independent check of 13fc7636](checks/13fc7636.md)
 - [Independent checks of 25a9d41d, and of the fixes up to 3c2b606e](checks/25a9d41d.md)
 - [The whole check, on 2a0c09c0](checks/2a0c09c0.md)
@@ -231,6 +244,7 @@ This page is written by journal/make-index.
 - [The final runs before 903bbe4f](checks/903bbe4f.md)
 - [The whole check, on 908c25a1](checks/908c25a1.md)
 - [The independent check of a984cfef](checks/a984cfef.md)
+- [The fault scenarios on ab0fbc26a, and on 5bbbc464b](checks/ab0fbc26a.md)
 - [The faults that the check had lacked](checks/added-faults.md)
 - [An independent check, up to b8f0e24d](checks/b8f0e24d.md)
 - [Part of the check, on c9cf7c36](checks/c9cf7c36.md)
@@ -243,6 +257,7 @@ This page is written by journal/make-index.
 - [The independent check of f0d84057](checks/f0d84057.md)
 - [The independent check of f39f1916](checks/f39f1916.md)
 - [Three scenarios on few cores, on ffb42b58 and soon after](checks/ffb42b58.md)
+- [How the promises were checked up to 0.3.0](checks/how-promises-were-checked.md)
 - [Runs on one machine](checks/one-machine.md)
 - [Runs on real machines](checks/real-machines.md)
 
@@ -779,6 +794,7 @@ This page is written by journal/make-index.
 - [Finished parts of the output did not count as progress](bugs/job-fate/finished-parts-are-no-progress.md)
 - [A worker was left out for another's full disk](bugs/job-fate/full-disk-leaves-out-the-wrong-worker.md)
 - [A job started again on the tables of the checkpoint that it had given up](bugs/job-fate/given-up-checkpoint-is-restored-under-round-0.md)
+- [An invariant missed an epoch that began on a detour](bugs/job-fate/invariant-misses-epoch-begun-on-a-detour.md)
 - [PageRank does not end under a kill every few seconds](bugs/job-fate/job-does-not-end-under-a-kill-every-few-seconds.md)
 - [A job without checkpoints waited for a slow machine to its end](bugs/job-fate/job-without-checkpoints-keeps-slow-machine.md)
 - [A job without checkpoints could start again without end](bugs/job-fate/job-without-checkpoints-starts-again-without-end.md)
@@ -1012,6 +1028,7 @@ This page is written by journal/make-index.
 - [A jar that was lost from `--checkpoints` was never saved again](bugs/stores/lost-jar-in-checkpoints-is-never-saved-again.md)
 - [A move waited 30 s for a store that it did not need](bugs/stores/move-waits-for-a-silent-store.md)
 - [One worker without the store stopped all updates](bugs/stores/one-worker-without-the-store-stops-all-updates.md)
+- [A replaced cluster took another file system for its store, and answered stale reads](bugs/stores/other-file-system-passes-for-the-store.md)
 - [A paused backup replaced a later one](bugs/stores/paused-backup-replaces-a-later-backup.md)
 - [`plan` exited with 1 for a mistyped bucket](bugs/stores/plan-exits-with-1-for-mistyped-bucket.md)
 - [Controllers that had been replaced took the records back](bugs/stores/replaced-controllers-take-the-records-back.md)
