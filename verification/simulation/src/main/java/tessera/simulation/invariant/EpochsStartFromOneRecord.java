@@ -50,10 +50,9 @@ public final class EpochsStartFromOneRecord extends Invariant implements Observe
 
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {
-    if (cluster.controllers().contains(from)
-        && cluster.isWorker(to)
-        && Envelopes.sentBy(from, frame) instanceof Message.Envelope envelope
-        && envelope.body().orElse(null) instanceof EpochMessage.Begin begin) {
+    boolean toWorker = cluster.controllers().contains(from) && cluster.isWorker(to);
+    Message.Envelope envelope = toWorker ? Envelopes.sentBy(from, frame) : null;
+    if (envelope != null && envelope.body().orElse(null) instanceof EpochMessage.Begin begin) {
       String job = begin.plan().spec().name();
       startsOf(job).checkpoints.put(envelope.epoch(), begin.checkpoint());
       checkLosses(job);

@@ -35,8 +35,9 @@ public final class LowerJobsGiveWay extends Invariant implements Observer {
 
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {
-    if (!cluster.controllers().contains(from)
-        || !(Envelopes.sentBy(from, frame) instanceof Message.Envelope envelope)) {
+    Message.Envelope envelope =
+        cluster.controllers().contains(from) ? Envelopes.sentBy(from, frame) : null;
+    if (envelope == null) {
       return;
     }
     long epoch = envelope.epoch();

@@ -28,10 +28,9 @@ public final class NobodyIsEvicted extends Invariant implements Observer {
 
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {
-    if (cluster.isWorker(to)
-        && !cluster.isWorker(from)
-        && Envelopes.sentBy(from, frame) instanceof Message.Envelope envelope
-        && envelope.body().orElse(null) instanceof EpochMessage.Begin begin) {
+    boolean toWorker = cluster.isWorker(to) && !cluster.isWorker(from);
+    Message.Envelope envelope = toWorker ? Envelopes.sentBy(from, frame) : null;
+    if (envelope != null && envelope.body().orElse(null) instanceof EpochMessage.Begin begin) {
       List<String> members = begin.plan().members().stream().map(Member::name).toList();
       Epoch before = latest.getOrDefault(envelope.job(), new Epoch(0, List.of()));
       if (envelope.epoch() > before.number) {
