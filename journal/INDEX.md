@@ -197,6 +197,7 @@ This page is written by journal/make-index.
 - [What the fixes since 0.2.0 cost](measurements/cost-of-the-fixes-since-0.2.0.md)
 - [What the fixes since 13fc7636 cost](measurements/cost-of-the-fixes.md)
 - [PageRank, churn and kept graphs of e82d75b0 on 16 cores](measurements/e82d75b0-on-16-cores.md)
+- [Figures of the releases before 0.4.0](measurements/figures-before-0.4.0.md)
 - [A newcomer's try](measurements/first-use.md)
 - [The frontier under load](measurements/frontier-load.md)
 - [The main job on 100 machines](measurements/hundred-machines.md)
@@ -208,6 +209,7 @@ This page is written by journal/make-index.
 - [PageRank on one machine, before the first release](measurements/one-machine-before-the-first-release.md)
 - [Ten optimisations, on and off](measurements/optimisations-on-and-off.md)
 - [Tables and other jobs, in turn with 0.3.0](measurements/other-jobs-against-0.3.0.md)
+- [The main job beside its peers](measurements/peers.md)
 - [The first measurements on one machine](measurements/performance-first-results.md)
 - [What became of the 136 entries of a review of 0.2.0](measurements/review-of-0.2.0.md)
 - [Rival clusters on a mount that caches did not mix their files](measurements/rival-clusters-on-a-caching-mount.md)
@@ -216,7 +218,7 @@ This page is written by journal/make-index.
 - [Long stalls of real runs, tried in the simulator](measurements/stalls-in-the-simulator.md)
 - [The customer's cluster](measurements/the-customers-cluster.md)
 - [The target's first runs under faults](measurements/the-target-at-8bd404e9.md)
-- [The target on a new seed](measurements/the-target-on-a-new-seed.md)
+- [The target's first run within its time](measurements/the-target-at-c3728c66.md)
 - [Trials after 356f5e24 that did not land](measurements/trials-that-did-not-land.md)
 - [Vectors and a frontier on many machines](measurements/vectors-and-frontier-on-many-machines.md)
 - [What a byte costs on real machines](measurements/what-a-byte-costs.md)
@@ -258,6 +260,7 @@ This page is written by journal/make-index.
 - [The independent check of f39f1916](checks/f39f1916.md)
 - [Three scenarios on few cores, on ffb42b58 and soon after](checks/ffb42b58.md)
 - [How the promises were checked up to 0.3.0](checks/how-promises-were-checked.md)
+- [An independent check of what is new in 0.4.0](checks/new-in-0.4.0.md)
 - [Runs on one machine](checks/one-machine.md)
 - [Runs on real machines](checks/real-machines.md)
 

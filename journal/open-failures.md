@@ -19,7 +19,8 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - One update timed out after 20 s while a worker lacked the mount of `--checkpoints`.
 - **Seen once each, on a busy machine:** a job was refused although only one of four workers could not look up its NameNode; six further runs held. With heaps of 98 MB, a load with 7M hosts and `--internal-weight` ran out of memory.
 - **Seen:** a read ahead on HDFS that is given up makes Hadoop's client log `SEVERE ... Failed to read from all available datanodes`, though nothing has failed.
-- **Perhaps slower than 8e82dd9b:** [numbered input on one machine](measurements/where-the-time-goes.md#one-machine-in-turn-with-8e82dd9b), by about 3%, and PageRank as a formula, by 3 to 20% in three noisy pairs.
+- **Seen:** 500M `rmat` links [load in 7.9 s](measurements/peers.md#numbered-links-against-the-first-version), where the first version takes 5.0. Once, on an overloaded machine, a job of a higher priority [waited 34 s](checks/new-in-0.4.0.md) to be admitted.
+- **Perhaps slower than 8e82dd9b:** [numbered input on one machine](measurements/the-target-at-c3728c66.md#one-machine-in-turn-with-8e82dd9b), by about 3%, and PageRank as a formula, by 3 to 20% in three noisy pairs.
 - **In the load:** a lost task of several files is repeated whole by one thread. A scan of numbers gives a worker adjacent files, so one DataNode may have to serve all of them again. A worker that is left out at the start gives a `moved` event whose `seconds` are the whole load's.
 - **In the output:** a recovery rebuilds the lost partitions' edges before their parts can be written, and [loses the parts in flight](decisions/path-of-a-recovery.md#what-is-left). Scattered lookups of names in a Parquet job that follows no edges should cost about nine times what they did; not measured.
 - **Joining:** the first step of an epoch that takes newcomers in took 2 to 5 s on 128 one-core VMs, and once 4 s on one machine. Recoveries now do without a few cold ones; that was not timed there. A new leader underprices moves until it has seen a recovery. The restart with 16 partitions a worker has never run on over 128 workers.

@@ -4,7 +4,7 @@ Date: 2027-01-10. Status: standing.
 
 ## The problem
 
-At the target the scan took 192 s and the merge of names 58, [of 444](../measurements/where-the-time-goes.md). For each link they computed for 340 and 125 ns, and forwarded 6.2 bytes of names, at about 22 ns a byte.
+At the target the scan took 192 s and the merge of names 58, [of 444](../measurements/the-target-at-c3728c66.md). For each link they computed for 340 and 125 ns, and forwarded 6.2 bytes of names, at about 22 ns a byte.
 The aim was a third less by that price. **It is missed: the price fell by about a sixth on generated URLs, and by less on real ones.**
 
 The figures below are processor time of one thread of a busy Xeon, where the target's machines take about 1.55 times as long. A harness ran the product's classes, old and new in turn in one JVM, and these are medians of seven or more.

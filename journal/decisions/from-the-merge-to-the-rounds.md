@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Status: standing.
 
-**The problem.** At the target (8bd404e9), 80 s passed from the end of the merge to the first round, in six steps, of which a median worker needed 43 ([the table](../measurements/where-the-time-goes.md)).
+**The problem.** At the target (8bd404e9), 80 s passed from the end of the merge to the first round, in six steps, of which a median worker needed 43 ([the table](../measurements/the-target-at-c3728c66.md)).
 Two runs on 24 such VMs with the target's share, *b* (9179f68c) and *c* (18dae286), logged each worker's counts and times. They took 81 and 51 s here. Of the changes below, *c* had the heap and the outline, but its hosts were also less busy.
 
 ## The floor

@@ -4,7 +4,7 @@ Date: 2027-01-10. Status: standing.
 
 ## The problem
 
-[Under the target's faults](../measurements/where-the-time-goes.md) the rounds of 8bd404e9a took 126 s, against 59 without. These are the steps, from [its events and phases](../../bench/results/cluster/target-8bd404e9). Steps under 2 s were not kept, so they are known only together.
+[Under the target's faults](../measurements/the-target-at-c3728c66.md) the rounds of 8bd404e9a took 126 s, against 59 without. These are the steps, from [its events and phases](../../bench/results/cluster/target-8bd404e9). Steps under 2 s were not kept, so they are known only together.
 
 | Seconds | A death in round 25 | Thirteen workers leave with notice |
 |---|--:|--:|

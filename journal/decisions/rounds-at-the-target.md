@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Status: standing.
 
-**The problem.** [At the target](../measurements/where-the-time-goes.md), the median worker needed 26 s for 30 rounds and the last 55, yet no partition moved. Round 30 took 4.8 s, and its checkpoint had 39 GB.
+**The problem.** [At the target](../measurements/the-target-at-c3728c66.md), the median worker needed 26 s for 30 rounds and the last 55, yet no partition moved. Round 30 took 4.8 s, and its checkpoint had 39 GB.
 The aim was 30 s. **It is missed:** the rounds take 36 to 43 s on smaller clusters.
 
 ## On VMs

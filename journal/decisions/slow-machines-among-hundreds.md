@@ -5,7 +5,7 @@ Date: 2027-01-10. Status: standing.
 ## The problem
 
 On 496 one-core VMs, ab0fbc26 had not ranked 40B links after 390 s. After round 7 it began a dozen epochs in 109 s, and went from 478 workers to 418. Its rounds took 4.5 s before and after.
-It had lost 25 s in the load in the same way, and jobs of 30 s lost 6 to 8. [At the target](../measurements/where-the-time-goes.md), all waited 24 s while the rows of a worker with a slow disk were made again.
+It had lost 25 s in the load in the same way, and jobs of 30 s lost 6 to 8. [At the target](../measurements/the-target-at-c3728c66.md), all waited 24 s while the rows of a worker with a slow disk were made again.
 
 The logs, the machines' counters and the code gave six causes.
 

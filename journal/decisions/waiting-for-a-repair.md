@@ -4,7 +4,7 @@ Date: 2027-01-10. Status: standing.
 
 ## The problem
 
-[At the target](../measurements/where-the-time-goes.md), c3728c66 lost a worker 21 s into the step that builds and lays out partitions. That step ran for 46 s more, where it takes 36 in all, and the load ended another 16 s later.
+[At the target](../measurements/the-target-at-c3728c66.md), c3728c66 lost a worker 21 s into the step that builds and lays out partitions. That step ran for 46 s more, where it takes 36 in all, and the load ended another 16 s later.
 The unfinished steps had logged nothing, so this is from the events and the code.
 
 | Seconds | What | Why |

@@ -1,6 +1,6 @@
 # The target's first runs under faults
 
-Date: 2027-01-10. Status: standing. [Where the time goes](where-the-time-goes.md) has the later runs.
+Date: 2027-01-10. Status: standing. [Where the time goes](the-target-at-c3728c66.md) has the later runs.
 
 **The questions.** 8e82dd9b took 678 s for the target without any fault, and its mean worker was idle for 45% of that. One machine shows the same small blocks, but under 20% idle,
 since its workers pass bytes through memory and are all equally fast.
