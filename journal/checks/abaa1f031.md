@@ -2,8 +2,10 @@
 
 Date: 2027-01-10. Status: standing.
 
-Someone who wrote none of the product checked the last build of 0.4.0 against [its promises](../../verification/faults/promises.md).
+Someone who wrote none of the product checked abaa1f031 against [its promises](../../verification/faults/promises.md).
 **No answer was wrong, and nothing that was acknowledged was lost.** An earlier build [gave stale reads](#stale-reads-from-a-cluster-that-was-cut-off), which is mended.
+
+Three small changes to the product came after it: when a slow worker is named, which records are written as differences, and the Python client's removal of old results.
 
 A whole run of the check bears on 169 of 226 promises, 68 of them in part. **The runs below bear on 80,** some of them only in part, since the older scenarios were not among them.
 

@@ -50,3 +50,7 @@ Two warm jobs of 500M links took 39 and 40 s without a move. A third, on fresh p
 - A job still leaves out a few machines that would have got well, most of all before it has seen any do so.
 - A short job on a wide cluster keeps its slow machines, even those that the last job named. On 248 VMs its rounds took 0.62 s, against 0.48 in the job that did without two. An epoch is priced at 5 s there, and takes such a job about 3.
 - The rows of `bench/churn/run` have not been timed with these rules.
+
+## Naming does not wait
+
+*Tried and undone:* while removals backed off, a slow worker was not named either. That kept operators from knowing, and `OverloadTest` failed, since it times the wait from the naming. `NoisyMachinesTest` holds without it.
