@@ -1,10 +1,10 @@
 # The fault scenarios on ab0fbc26a, and on 5bbbc464b
 
-**This is no whole check.** Of the 139 scenarios that ab0fbc26a has, 80 were run, and one main cluster. They showed no loss and no wrong answer.
+**This is no whole check.** Of the 138 scenarios that ab0fbc26a has, 80 were run, and one main cluster. They showed no loss and no wrong answer.
 Four failed: two no longer fitted the product, and two missed a limit of time, of which one leaves [a lead](../open-failures.md#other-leads).
 
 The seed was 81001, and the earlier release 05501d78. Two to four parts at a time shared eight cores with builds, on a machine of 32 whose load average was 50 to 200.
-A scenario keeps two to four cores busy, so the whole check needs about 20 core-hours. These are all the runs.
+A scenario keeps two to four cores busy, so the whole check needs about 20 core-hours. These are all the runs, until those of [a later record](abaa1f031-scenarios.md).
 
 ## Failures
 
@@ -25,7 +25,7 @@ Seconds are in brackets.
 
 ## Not run
 
-`many_workers`, `five_controllers`, `three_controllers`, `outside_record_and_checkpoints`, `notice_under_load`, `moves_of_the_ledger`, `moves_of_changes_and_centroids`, `moves_of_cleaned_links`, `owners_outlast_faults`, `kept_urls_on_bad_hardware`, `kept_numbers_with_a_slow_store`, `own_jobs_on_bad_hardware`, `new_jobs_on_bad_hardware`, `versions_on_bad_hardware`, `kept_urls_under_fire`, `kept_graph_in_a_store`, `new_jobs_under_fire`, `kill_in_each_phase`, `chains_on_disks`, `chains_in_checkpoints`, `store_on_hdfs`, `pairs_of_voters`, `voters_gone_for_good`, `three_voters_stay_stopped`, `three_voters_that_are_up`, `growth_with_lost_stragglers`, `growth_with_kills`, `growth_with_lost_disks`, `upgrade_with_a_controller_down`, `copies_on_three_workers`, `copies_on_four_workers`, `copies_through_the_leader`, `copies_after_deaths_and_drains`, `third_copy_on_a_controller`, `fourth_copy`, `reads_beside_a_bad_disk`, `three_shared_machines`, `nights_under_load`, `nights_of_numbers`, `healthy_machines`, `restored_checkpoint_is_repaired`, `phases_on_hdfs`, `phases_on_s3`, `restart_after_long_silence`, `large_checkpoint_files_on_racks`, `one_hung_disk`, `failed_jobs_keep_two_spares`, `full_and_hung_disks`, `drains_outlast_leaders`, `renewal`, `revocation`, `one_child_at_a_time`, `deaths_during_drains`, `racks`, `steadily_slow_worker`, `slow_from_the_start`, `replication_port_taken`, `children_alone`, `store_down_for_minutes`.
+`many_workers`, `five_controllers`, `three_controllers`, `outside_record_and_checkpoints`, `notice_under_load`, `moves_of_the_ledger`, `moves_of_changes_and_centroids`, `moves_of_cleaned_links`, `kept_urls_on_bad_hardware`, `kept_numbers_with_a_slow_store`, `own_jobs_on_bad_hardware`, `new_jobs_on_bad_hardware`, `versions_on_bad_hardware`, `kept_urls_under_fire`, `kept_graph_in_a_store`, `new_jobs_under_fire`, `kill_in_each_phase`, `chains_on_disks`, `chains_in_checkpoints`, `store_on_hdfs`, `pairs_of_voters`, `voters_gone_for_good`, `three_voters_stay_stopped`, `three_voters_that_are_up`, `growth_with_lost_stragglers`, `growth_with_kills`, `growth_with_lost_disks`, `upgrade_with_a_controller_down`, `copies_on_three_workers`, `copies_on_four_workers`, `copies_through_the_leader`, `copies_after_deaths_and_drains`, `third_copy_on_a_controller`, `fourth_copy`, `reads_beside_a_bad_disk`, `three_shared_machines`, `nights_under_load`, `nights_of_numbers`, `healthy_machines`, `restored_checkpoint_is_repaired`, `phases_on_hdfs`, `phases_on_s3`, `restart_after_long_silence`, `large_checkpoint_files_on_racks`, `one_hung_disk`, `failed_jobs_keep_two_spares`, `full_and_hung_disks`, `drains_outlast_leaders`, `renewal`, `revocation`, `one_child_at_a_time`, `deaths_during_drains`, `racks`, `steadily_slow_worker`, `slow_from_the_start`, `replication_port_taken`, `children_alone`, `store_down_for_minutes`.
 
 ## The three that failed [last time](d27a8df6.md#runs)
 
