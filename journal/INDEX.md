@@ -247,6 +247,7 @@ This page is written by journal/make-index.
 - [The whole check, on 908c25a1](checks/908c25a1.md)
 - [The independent check of a984cfef](checks/a984cfef.md)
 - [The fault scenarios on ab0fbc26a, and on 5bbbc464b](checks/ab0fbc26a.md)
+- [Fault scenarios on abaa1f031](checks/abaa1f031-scenarios.md)
 - [An independent check of abaa1f031](checks/abaa1f031.md)
 - [The faults that the check had lacked](checks/added-faults.md)
 - [An independent check, up to b8f0e24d](checks/b8f0e24d.md)
