@@ -89,3 +89,13 @@ No loss or wrong answer was found in records as deltas, the frontier's joined an
 **A record that stops changing keeps its deltas,** and full pages of events are such records. With made-up events of 200 to 500 bytes, one to a write, a job's 100 pages left 3,700 to 9,800 chunks in `KeyIndex`.
 A new leader reads them one by one. On an external ZooKeeper it also lists them in one answer, which may have 1 MiB by default, and each such job takes up to 116 kB of that.
 So about nine running jobs with 20,000 events each could keep any controller from leading. That was not tried on a ZooKeeper. The embedded one has no such limit.
+
+## The last changes
+
+Each was read by someone who had not made it.
+
+| Test | Verdict |
+|---|---|
+| `EpochsStartFromOneRecord`, `LowerJobsGiveWay`, `NobodyIsEvicted` | Stricter: they also see messages on a detour. Both planted bugs are still caught, and 1,964 fresh seeds of all ranges held on 61dbff0fa |
+| `frontier-lease-ends-while-extension-waits` | As strict. With a small heap its URLs now came in several rounds, so it gave no verdict; it has two partitions now. It still fails on the build before its fix. It does not notice if today's watcher of late URLs is removed |
+| `names_between_machines`; the upgrade check's port | As strict. They claim the same |
