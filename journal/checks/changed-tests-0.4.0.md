@@ -92,10 +92,11 @@ So about nine running jobs with 20,000 events each could keep any controller fro
 
 ## The last changes
 
-Each was read by someone who had not made it.
+All but the last were read by someone who had not made them.
 
 | Test | Verdict |
 |---|---|
 | `EpochsStartFromOneRecord`, `LowerJobsGiveWay`, `NobodyIsEvicted` | Stricter: they also see messages on a detour. Both planted bugs are still caught, and 1,964 fresh seeds of all ranges held on 61dbff0fa |
 | `frontier-lease-ends-while-extension-waits` | As strict. With a small heap its URLs now came in several rounds, so it gave no verdict; it has two partitions now. It still fails on the build before its fix. It does not notice if today's watcher of late URLs is removed |
 | `names_between_machines`; the upgrade check's port | As strict. They claim the same |
+| `PlantedBugsTest`, two copies during a drain | **Not read by anyone else.** None of its 2,000 seeds caught it any more; three later ones did. A directed test now catches it, as a drain that never ends |

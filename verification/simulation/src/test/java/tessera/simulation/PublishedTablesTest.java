@@ -100,6 +100,22 @@ public class PublishedTablesTest {
     world.close();
   }
 
+  @Test
+  public void tableHasAllItsCopiesElsewhereWhileADrainedWorkerStillRuns() {
+    publish(linesWith(7));
+    world.eventQueue().runFor(30 * SECOND);
+    List<Machine> workers = cluster.workers();
+    int copies = workers.stream().mapToInt(each -> checkpointFilesOn(each).size()).sum();
+    assertThat(checkpointFilesOn(workers.getFirst())).isNotEmpty();
+
+    ask(new Request.Drain(cluster.nameOf(workers.getFirst())));
+    world.eventQueue().runFor(30 * SECOND);
+
+    assertThat(workers.stream().skip(1).mapToInt(each -> checkpointFilesOn(each).size()).sum())
+        .as("copies on the workers that stay")
+        .isGreaterThanOrEqualTo(copies);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"drained", "replaced", "erased", "corrupt"})
   void tableSurvivesTheLossOfEveryDiskInTurnWithNoJobRunning(String fate) {

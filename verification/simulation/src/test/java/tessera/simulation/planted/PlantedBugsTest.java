@@ -275,13 +275,6 @@ class PlantedBugsTest {
               "OnlyForgottenIdsExpire",
               Simulation.FIRST_EXPIRING_ID_SEED),
           new PlantedBug(
-              "two copies of a published table for as long as a worker is being drained",
-              "core/store/Repair",
-              "safety.wanted()",
-              "Math.min(store.failureDetector.workers().stream().anyMatch(health::isDrained) ? 2 : 3, candidates.size())",
-              "PublishedMeansDurable",
-              Simulation.FIRST_PUBLISHING_SEED),
-          new PlantedBug(
               "_SUCCESS before the parts",
               "core/output/OutputDirectory",
               "files.move(parts);",
@@ -303,8 +296,8 @@ class PlantedBugsTest {
           new PlantedBug(
               "a slow processor that no job reacts to",
               "core/health/JobHealth",
-              "= waitingShare(outlier, members, activity);",
-              "= outlier.resource() == Resource.PROCESSOR ? 0 : waitingShare(outlier, members, activity);",
+              "new Suspect(outlier, TICK_SECONDS, share * TICK_SECONDS);",
+              "new Suspect(outlier, TICK_SECONDS, (share *= outlier.resource() == Resource.PROCESSOR ? 0 : 1) * TICK_SECONDS);",
               "SlowWorkerIsLeftOut",
               Simulation.FIRST_SLOW_MACHINE_SEED),
           new PlantedBug(
@@ -416,6 +409,21 @@ scheduler.schedule(LENGTH, () -> {
           .cause()
           .hasMessageStartingWith(bug.caughtBy());
     }
+  }
+
+  /** The drain then never ends. Only about one seed in 2,000 shows a table with too few copies. */
+  @Test
+  void twoCopiesDuringADrainAreCaught(@TempDir Path classes) throws Exception {
+    assertCaught(
+        new PlantedBug(
+            "two copies of a published table for as long as a worker is being drained",
+            "core/store/Repair",
+            "safety.wanted()",
+            "Math.min(store.failureDetector.workers().stream().anyMatch(health::isDrained) ? 2 : 3, candidates.size())",
+            "in time"),
+        PublishedTablesTest.class,
+        "tableHasAllItsCopiesElsewhereWhileADrainedWorkerStillRuns",
+        classes);
   }
 
   /** Few seeds publish a table on two workers and then add one. */
