@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tessera</groupId>
   <artifactId>tessera</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <name>Tessera</name>
   <description>Iterative cluster jobs on shared, partitioned, in-memory tables.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tessera</groupId>
     <artifactId>tessera</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tessera-cli</artifactId>
   <dependencies>

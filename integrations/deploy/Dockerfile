@@ -1,5 +1,5 @@
 # Never built or run by us. In an unpacked release:
-#   docker build --file deploy/Dockerfile --tag tessera:0.4.0 .
+#   docker build --file deploy/Dockerfile --tag tessera:0.5.0 .
 FROM eclipse-temurin:25-jdk
 COPY tessera LICENSE NOTICE THIRD-PARTY.md /opt/tessera/
 COPY lib /opt/tessera/lib

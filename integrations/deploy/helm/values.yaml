@@ -1,4 +1,4 @@
-image: tessera:0.4.0
+image: tessera:0.5.0
 # Holds cluster.properties and the nodes' credentials.
 secret: tessera
 # For both kinds of pod, as for access to S3.

@@ -24,7 +24,7 @@ from .job import Job
 from .published import PublishedTable
 from .tables import ServedTable
 
-__version__ = "0.4.0"
+__version__ = "0.5.0"
 
 __all__ = [
     "BadRequest",

@@ -23,10 +23,10 @@ import tessera.protocol.Wire;
  */
 public final class Term {
   /** Of the metadata store, and of the checkpoints that it points at. */
-  public static final int FORMAT = 11;
+  public static final int FORMAT = 12;
 
   /** Those that were released. The package {@code upgrade} converts them. */
-  private static final List<Integer> EARLIER_FORMATS = List.of(5, 8, 9, 10);
+  private static final List<Integer> EARLIER_FORMATS = List.of(5, 8, 9, 10, 11);
 
   private static final int COUNTER_BITS = 38;
   public static final String HEAD = "head";

@@ -158,7 +158,7 @@ class StoredFormatsTest {
 
   @Test
   void onlyReleasedFormatsAreRead() {
-    assertThat(List.of(5, 8, 9, 10, Term.FORMAT)).allMatch(Term::canRead);
+    assertThat(List.of(5, 8, 9, 10, 11, Term.FORMAT)).allMatch(Term::canRead);
     assertThat(List.of(4, 6, 7, Term.FORMAT + 1)).noneMatch(Term::canRead);
   }
 
