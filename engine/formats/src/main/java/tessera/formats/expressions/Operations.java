@@ -2,7 +2,6 @@ package tessera.formats.expressions;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 import tessera.api.BadRecordException;
@@ -69,7 +68,7 @@ final class Operations {
       case TO_DECIMAL -> Values.number(a);
       case TO_VARCHAR -> Values.Type.TEXT.read(a);
       case TO_TIMESTAMP -> Values.time(a);
-      case TO_DATE -> Values.time(a).truncatedTo(ChronoUnit.DAYS);
+      case TO_DATE -> Values.date(a);
       case TO_BOOLEAN -> Values.truth(a);
       default -> calculate(operator, Values.number(a), Values.number(b));
     };

@@ -19,6 +19,14 @@ import java.util.regex.Pattern;
 
 /** Times in text: ISO 8601, its variant in SQL, and the dates of HTTP. */
 public final class Times {
+  /** As a {@code CAST} spells a time: in UTC, and with a fraction only if it has one. */
+  static final DateTimeFormatter IN_SQL =
+      new DateTimeFormatterBuilder()
+          .appendPattern("uuuu-MM-dd HH:mm:ss")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .toFormatter(Locale.US)
+          .withZone(ZoneOffset.UTC);
+
   private static final DateTimeFormatter EXTENDED =
       withZone("[uuuu-M-d][uuuu/M/d][['T'][' ']['_']['-']H:mm[:ss]]");
   private static final DateTimeFormatter BASIC = withZone("uuuuMMdd'T'HHmm[ss]");

@@ -2,6 +2,9 @@ package tessera.formats.expressions;
 
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.temporal.Temporal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -13,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 import tessera.api.BadRecordException;
 
 /**
- * A value is null, a Boolean, a String, an Instant, {@link RawBytes}, or a number: a Long, a Float,
- * a Double or a BigDecimal. Text is read as whatever it is used as.
+ * A value is null, a Boolean, a String, a LocalDate, an Instant, {@link RawBytes}, or a number: a
+ * Long, a Float, a Double or a BigDecimal. Text is read as whatever it is used as.
  */
 public final class Values {
   static final String A_TIME = "a time such as 2027-01-31 23:59:00";
@@ -76,11 +79,14 @@ public final class Values {
       return switch (this) {
         case BOOLEAN -> truth(value);
         case NUMBER -> number(value);
-        case TIME -> time(value);
+        case TIME -> value instanceof LocalDate ? value : time(value);
         case TEXT ->
-            value instanceof BigDecimal exact
-                ? exact.toPlainString()
-                : value instanceof RawBytes ? value : value.toString();
+            switch (value) {
+              case BigDecimal exact -> exact.toPlainString();
+              case Instant time -> Times.IN_SQL.format(time);
+              case RawBytes _ -> value;
+              default -> value.toString();
+            };
         case ANY -> value;
       };
     }
@@ -100,7 +106,7 @@ public final class Values {
         case null -> ANY;
         case Boolean _ -> BOOLEAN;
         case Number _ -> NUMBER;
-        case Instant _ -> TIME;
+        case Temporal _ -> TIME;
         default -> TEXT;
       };
     }
@@ -158,7 +164,7 @@ public final class Values {
       return a instanceof Float || b instanceof Float
           ? Float.compare(a.floatValue() + 0f, b.floatValue() + 0f)
           : exact(a).compareTo(exact(b));
-    } else if (left instanceof Instant || right instanceof Instant) {
+    } else if (left instanceof Temporal || right instanceof Temporal) {
       return time(left).compareTo(time(right));
     } else if (left instanceof Boolean || right instanceof Boolean) {
       return Boolean.compare(truth(left), truth(right));
@@ -203,9 +209,15 @@ public final class Values {
     return left.length() - right.length();
   }
 
-  /** A Double for a Float, since one column may be stored as either in different files. */
+  /**
+   * A Double for a Float, and an Instant for a date, since files may store one column as either.
+   */
   public static @Nullable Object widened(@Nullable Object value) {
-    return value instanceof Float narrow ? Double.valueOf(narrow.doubleValue()) : value;
+    return switch (value) {
+      case Float narrow -> narrow.doubleValue();
+      case LocalDate day -> time(day);
+      case null, default -> value;
+    };
   }
 
   static BigDecimal exact(Number number) {
@@ -250,9 +262,16 @@ public final class Values {
 
   /** The value as a time. One that names no zone is in UTC, and a date is its midnight. */
   public static Instant time(Object value) {
-    return value instanceof Instant instant
-        ? instant
-        : Times.parse(value.toString()).orElseThrow(() -> new BadRecordException(A_TIME));
+    return switch (value) {
+      case Instant instant -> instant;
+      case LocalDate day -> day.atStartOfDay().toInstant(ZoneOffset.UTC);
+      default -> Times.parse(value.toString()).orElseThrow(() -> new BadRecordException(A_TIME));
+    };
+  }
+
+  /** The day of that time, in UTC. */
+  public static LocalDate date(Object value) {
+    return LocalDate.ofInstant(time(value), ZoneOffset.UTC);
   }
 
   /** The value as true or false. */

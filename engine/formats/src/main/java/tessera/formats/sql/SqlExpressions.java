@@ -109,7 +109,9 @@ public final class SqlExpressions implements Expression.Parser {
         case StringLiteral value -> new Constant(value.getValue(), at);
         case GenericLiteral value when value.getType().matches("(?i)date|timestamp") -> {
           Values.Type.TIME.require(new Constant(value.getValue(), at), _ -> Values.Type.ANY);
-          yield new Constant(Values.time(value.getValue()), at);
+          boolean isDate = value.getType().equalsIgnoreCase("date");
+          yield new Constant(
+              isDate ? Values.date(value.getValue()) : Values.time(value.getValue()), at);
         }
         case Cast cast -> {
           Expression converted = call(castTo(cast.getType(), at), at, of(cast.getExpression()));

@@ -65,6 +65,10 @@ class ExpressionTest {
       TRY_CAST(url AS DECIMAL) IS NULL and TRY_CAST(0.5 AS BIGINT) IS NULL and TRY_CAST(status AS DECIMAL) = 200 | true
       t = '2027-01-05T11:00+01:00[Europe/Paris]' and t = '2027-01-05 11:00:00+01' and t = '2027-01-05T10:00:00.000Z' | true
       id % 2 = 1 AND id - 1 <> id | true
+      CAST(t AS VARCHAR) = '2027-01-05 10:00:00' and CAST(CAST(t AS DATE) AS VARCHAR) = '2027-01-05' | true
+      CAST(DATE '2027-01-05' AS VARCHAR) = '2027-01-05' and CAST(least(t, DATE '2027-01-04') AS VARCHAR) = '2027-01-04' | true
+      CAST(CAST(DATE '2027-01-05' AS TIMESTAMP) AS VARCHAR) = '2027-01-05 00:00:00' and DATE '2027-01-05' < t | true
+      CAST(TIMESTAMP '2027-01-05 11:00:00.250+01:00' AS VARCHAR) = '2027-01-05 10:00:00.25' | true
       url LIKE 'http_://%.pdf' AND url NOT LIKE '%.com' | true
       t >= DATE '2027-01-05' AND t = '2027-01-05 11:00:00+01:00' | true
       CASE WHEN starts_with(upper(url), 'HTTPS') THEN -power(2, 3) ELSE 0 END / 16 = -0.5 | true
