@@ -41,12 +41,6 @@ abstract sealed class LogPartition implements TablePartition
   /** What the map's index takes, on average. */
   static final int INDEX_BYTES_PER_KEY = 16;
 
-  /** Memory is counted again whenever this fraction of a share has been written. */
-  private static final int COUNTING_FRACTION = 16;
-
-  /** A few thousand more keys can make the maps of all partitions double. */
-  private static final int MAX_UNCOUNTED_BYTES = 16 << 10;
-
   /** A segment of fewer blocks is as quickly read as opened. */
   private static final int LEAST_OPENED_BLOCKS = 16;
 
@@ -224,7 +218,7 @@ abstract sealed class LogPartition implements TablePartition
     if (bytesUntilCount > 0) {
       return false;
     }
-    bytesUntilCount = Math.min(MAX_UNCOUNTED_BYTES, memory.shareBytes() / COUNTING_FRACTION);
+    bytesUntilCount = memory.uncountedBytes();
     return true;
   }
 
@@ -375,7 +369,7 @@ abstract sealed class LogPartition implements TablePartition
             + frozen.log().pinnedBytes()
             + (frozen.log().isPinned() ? changed.bytes() : 0)
             + (flushedLog == null ? 0 : flushedLog.pinnedBytes());
-    memory.add(bytes - countedBytes);
+    memory.recount(countedBytes, bytes);
     countedBytes = bytes;
     memory.resizeMap(countedMapBytes, frozen.bytes());
     countedMapBytes = frozen.bytes();
@@ -531,7 +525,7 @@ abstract sealed class LogPartition implements TablePartition
     }
   }
 
-  /** Merges do not change what the runs hold, so they are not undone. */
+  /** Merges do not change what the runs hold together, so they are not undone. */
   @Override
   public final synchronized boolean revert(int age) {
     checkpoints = 0;
@@ -557,7 +551,7 @@ abstract sealed class LogPartition implements TablePartition
     spilledChain.returnTo(mark.position);
     entries = mark.entries;
     changedRun = mark.changedRun;
-    return changedRun == null || changedRun.equals(runs.newest());
+    return changedRun == null || runs.isNewestAndWhole(changedRun);
   }
 
   @Override
@@ -568,7 +562,7 @@ abstract sealed class LogPartition implements TablePartition
     }
     memory.addSpilledPartitions(hasRuns() ? -1 : 0);
     runs.clear();
-    memory.add(-countedBytes);
+    memory.recount(countedBytes, 0);
     countedBytes = 0;
     memory.resizeMap(countedMapBytes, 0);
     countedMapBytes = 0;

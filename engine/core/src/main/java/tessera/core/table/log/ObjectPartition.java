@@ -175,9 +175,14 @@ public final class ObjectPartition<K, V> extends LogPartition {
   @Override
   boolean applySorted(MergedCursor writes, Committer committer, boolean asRun) {
     WriteBuffer batch = new WriteBuffer();
-    while (writes.next()) {
+    for (long combinedBytes = 0; writes.next(); ) {
       if (writes.isAtNewKey() && batch.length() >= SORTED_BATCH_BYTES) {
         combiner.commit(batch, committer, _ -> {});
+        combinedBytes = 0;
+      } else if (batch.length() >= GROWTH * Math.max(SORTED_BATCH_BYTES, combinedBytes)) {
+        // A busy key has a write from each time that the partition spilled.
+        combiner.combine(batch);
+        combinedBytes = batch.length();
       }
       batch.appendRecord(writes.bytes, writes.at);
     }

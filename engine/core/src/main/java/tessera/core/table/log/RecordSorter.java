@@ -73,6 +73,9 @@ final class RecordSorter implements AutoCloseable {
 
   /** Nothing may be added afterwards. */
   MergedCursor sorted() {
+    while (runs.size() > fanIn()) {
+      mergeFrom(Math.max(fanIn() - 1, runs.size() - fanIn()));
+    }
     List<RecordCursor> all = new ArrayList<>(runs.stream().map(RunCursor::new).toList());
     all.add(sortBuffer());
     return new MergedCursor(all);
@@ -93,17 +96,25 @@ final class RecordSorter implements AutoCloseable {
     buffer.truncate(0);
     count = 0;
     // As a counter carries.
-    for (int from; (from = runs.size() - memory.fanIn()) >= 0; ) {
-      List<Run> merged = List.copyOf(runs.subList(from, runs.size()));
-      if (merged.getFirst().firstAge != merged.getLast().firstAge) {
-        break;
-      }
-      write(
-          new MergedCursor(merged.stream().map(RunCursor::new).toList()),
-          merged.getFirst().firstAge + 1);
-      runs.removeAll(merged);
-      merged.forEach(Run::release);
+    for (int from;
+        (from = runs.size() - fanIn()) >= 0
+            && runs.get(from).firstAge <= runs.getLast().firstAge; ) {
+      mergeFrom(from);
     }
+  }
+
+  private int fanIn() {
+    return memory.fanIn(Run.largestBlockOf(runs));
+  }
+
+  /** Merges the runs from this one on. */
+  private void mergeFrom(int from) {
+    List<Run> merged = List.copyOf(runs.subList(from, runs.size()));
+    write(
+        new MergedCursor(merged.stream().map(RunCursor::new).toList()),
+        merged.getFirst().firstAge + 1);
+    runs.removeAll(merged);
+    merged.forEach(Run::release);
   }
 
   private void write(RecordCursor records, long age) {

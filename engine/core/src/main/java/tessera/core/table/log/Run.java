@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -25,7 +26,8 @@ import tessera.protocol.WireException;
  * read from the checkpoint's holders until a task has copied them to the file.
  *
  * <p>Each run that a partition writes has the next <em>age</em>. One that is merged from others has
- * the range of their ages.
+ * the range of their ages. While it grows, it has their keys below its last limit. That is their
+ * <em>floor</em>, and they drop the pieces that lie under it.
  */
 final class Run {
   /** How much is read or written at once when a run is gone through in order. */
@@ -54,6 +56,8 @@ final class Run {
   private long records;
   private long blockBytes;
   private long indexBytes;
+  private int largestBlockBytes;
+  private byte[] floor = RecordCursor.NO_BYTES;
 
   Run(TableMemory memory, RunFiles.Kind kind, long firstAge, long lastAge) {
     this.memory = memory;
@@ -73,6 +77,31 @@ final class Run {
   /** What it takes of the heap. */
   long indexBytes() {
     return indexBytes;
+  }
+
+  static int largestBlockOf(List<Run> runs) {
+    int bytes = 0;
+    for (Run run : runs) {
+      bytes = Math.max(bytes, run.largestBlockBytes);
+    }
+    return bytes;
+  }
+
+  /** It has no keys that are less than this, whatever its first piece holds. */
+  byte[] floor() {
+    return floor;
+  }
+
+  boolean isBelowFloor(byte[] key, int at, int length) {
+    return Arrays.compareUnsigned(key, at, at + length, floor, 0, floor.length) < 0;
+  }
+
+  /** A merged run has taken over its keys below this one. Its file shrinks only when it goes. */
+  void raiseFloor(byte[] key) {
+    floor = key;
+    List<Piece> passed = pieces.subList(0, pieceOf(key, 0, key.length));
+    passed.forEach(piece -> count(piece.index, -1));
+    passed.clear();
   }
 
   boolean isComplete() {
@@ -126,9 +155,17 @@ final class Run {
 
   private void add(Piece piece) {
     pieces.add(piece);
-    records += piece.index.records();
-    blockBytes += piece.index.blockBytes();
-    indexBytes += piece.index.bytes();
+    count(piece.index, 1);
+    for (int block = 0; block < piece.index.blocks(); block++) {
+      largestBlockBytes =
+          Math.max(largestBlockBytes, piece.index.startOf(block + 1) - piece.index.startOf(block));
+    }
+  }
+
+  private void count(PieceIndex index, long sign) {
+    records += sign * index.records();
+    blockBytes += sign * index.blockBytes();
+    indexBytes += sign * index.bytes();
   }
 
   /** Adds a saved piece without reading its blocks, which end its segment. */
@@ -153,7 +190,7 @@ final class Run {
     add(index);
   }
 
-  /** The piece that would have a key, in a complete run. */
+  /** The piece that would have a key, or else the last. */
   int pieceOf(byte[] key, int at, int length) {
     int low = 0;
     for (int high = pieces.size() - 1; low < high; ) {

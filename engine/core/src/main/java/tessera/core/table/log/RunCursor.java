@@ -3,8 +3,8 @@ package tessera.core.table.log;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a complete {@link Run}: either all from some key on, or single keys. It reads one block at
- * a time, and more at once while they are consecutive.
+ * Reads a {@link Run} that has a piece: either all from its floor on, or single keys. It reads one
+ * block at a time, and more at once while they are consecutive.
  */
 final class RunCursor extends RecordCursor {
   private static final int NONE = -1;
@@ -29,6 +29,9 @@ final class RunCursor extends RecordCursor {
 
   @Override
   boolean next() {
+    if (block == NONE && run.floor().length > 0) {
+      skipTo(run.floor());
+    }
     while (unread == end) {
       if (block + 1 < index().blocks()) {
         open(piece, block + 1);
@@ -44,7 +47,7 @@ final class RunCursor extends RecordCursor {
   }
 
   /** Makes {@link #next} give the first record whose key is this or a greater one. */
-  void skipTo(byte[] key) {
+  private void skipTo(byte[] key) {
     int wanted = run.pieceOf(key, 0, key.length);
     open(wanted, run.pieces.get(wanted).index.blockOf(key, 0, key.length));
     var _ = passSmaller(key, 0, key.length);
@@ -58,7 +61,7 @@ final class RunCursor extends RecordCursor {
     if (block == NONE || !index().isBelowLimit(block, key, keyAt, length)) {
       int wanted = run.pieceOf(key, keyAt, length);
       PieceIndex index = run.pieces.get(wanted).index;
-      if (!KeyFilter.mayHave(index.filter(), hash)) {
+      if (!KeyFilter.mayHave(index.filter(), hash) || run.isBelowFloor(key, keyAt, length)) {
         return false;
       }
       open(wanted, index.blockOf(key, keyAt, length));

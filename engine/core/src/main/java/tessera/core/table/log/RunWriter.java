@@ -4,7 +4,7 @@ import java.util.Arrays;
 import tessera.core.table.primitive.LongList;
 import tessera.internal.ByteSink;
 
-/** Adds records to a {@link Run}, in the order of their keys. Equal keys stay in one block. */
+/** Adds records to a {@link Run}, in the order of their keys. */
 final class RunWriter {
   /** A block grows, up to this many times its usual size, until it has few bytes of index a key. */
   private static final int MAX_BLOCK_FACTOR = 8;
@@ -32,7 +32,7 @@ final class RunWriter {
   private int records;
   private int closedBytes;
 
-  /** Only in a filtered run can keys be looked up. */
+  /** Only in a filtered run can keys be looked up, and it has each once. */
   RunWriter(Run run, TableMemory memory, boolean filtered) {
     this.run = run;
     this.filtered = filtered;
@@ -73,13 +73,14 @@ final class RunWriter {
     byte[] block = unwritten.array();
     int last = LogRecord.keyAt(block, lastRecordAt);
     int lastEnd = last + LogRecord.keyLength(block, lastRecordAt);
-    int limitLength = 1 + Arrays.mismatch(block, last, lastEnd, key, at, at + length);
-    if (limitLength == 0
-        || (blockRecords / RECORDS_PER_INDEX_BYTE < PieceIndex.BYTES_PER_BLOCK + limitLength
-            && bytes < MAX_BLOCK_FACTOR * blockBytes)) {
+    int limitLength =
+        filtered ? 1 + Arrays.mismatch(block, last, lastEnd, key, at, at + length) : 1;
+    if (blockRecords / RECORDS_PER_INDEX_BYTE < PieceIndex.BYTES_PER_BLOCK + limitLength
+        && bytes < MAX_BLOCK_FACTOR * blockBytes) {
       return false;
     }
-    limits.write(key, at, limitLength);
+    // Where nothing is looked up, any limit will do that is not empty.
+    limits.write(filtered ? key : block, filtered ? at : 0, limitLength);
     endBlock();
     if (closedBytes < pieceBytes) {
       return false;

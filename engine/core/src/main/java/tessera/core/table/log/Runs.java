@@ -14,11 +14,12 @@ import tessera.protocol.WireException;
  *
  * <p>Neighbouring runs are merged a piece at a time, at commits, in proportion to what those write.
  * So no round and no checkpoint pays for a whole merge. Its pieces are saved as they are made, and
- * it goes on after a restore. Reads see the merged run only once it is complete.
+ * it goes on after a restore. Each piece at once replaces what it was merged from, so a merge frees
+ * memory even when there is none left.
  */
 final class Runs {
   /** The newest runs are merged once they are this many times as large as the oldest of them. */
-  private static final int GROWTH = 6;
+  static final int GROWTH = 6;
 
   /** How many bytes may be merged for each that was written. */
   private static final int MERGING_RATE = 8;
@@ -34,6 +35,9 @@ final class Runs {
 
   /** Those that are being written, the oldest first. */
   private final List<Run> growing = new ArrayList<>();
+
+  /** All that have a piece, the newest first. */
+  private List<Run> readable = List.of();
 
   private long nextAge;
 
@@ -54,8 +58,13 @@ final class Runs {
     return complete.getLast();
   }
 
-  boolean has(Run run) {
-    return complete.contains(run) || growing.contains(run);
+  /** Whether a run is the newest, and no merge has begun to take its records. */
+  boolean isNewestAndWhole(Run run) {
+    return run.equals(newest()) && growing.stream().noneMatch(merged -> merged.covers(run));
+  }
+
+  boolean has(Run.Piece piece) {
+    return readable.contains(piece.run()) && piece.run().pieces.contains(piece);
   }
 
   boolean readsInPlace() {
@@ -130,13 +139,14 @@ final class Runs {
       if (inputsOf(merged).size() < 2) {
         throw new WireException("a saved run lacks its last piece");
       }
+      raiseFloors(merged);
     }
     measure();
   }
 
   /** The records of every run. The first of each key is the one that counts. */
   MergedCursor readAll() {
-    return new MergedCursor(cursorsOf(complete));
+    return new MergedCursor(cursorsOf(readable));
   }
 
   Lookup lookup() {
@@ -175,7 +185,7 @@ final class Runs {
         };
     int items = Math.ceilDiv(wanted.size(), KEYS_PER_READER);
     // Reading an opened piece waits for another worker, which only a task may.
-    complete.stream()
+    readable.stream()
         .flatMap(run -> run.source().stream())
         .findFirst()
         .ifPresentOrElse(saved -> saved.overlap(items, read), () -> memory.overlap(items, read));
@@ -183,7 +193,7 @@ final class Runs {
 
   private boolean mayHave(byte[] key) {
     long hash = LogMap.hash(key, 0, key.length);
-    for (Run run : complete) {
+    for (Run run : readable) {
       Run.Piece piece = run.pieces.get(run.pieceOf(key, 0, key.length));
       if (KeyFilter.mayHave(piece.index.filter(), hash)) {
         return true;
@@ -198,7 +208,7 @@ final class Runs {
 
   /** Finds single keys, for one thread, until the runs change. It is quickest if they ascend. */
   final class Lookup {
-    private final List<RunCursor> cursors = cursorsOf(complete);
+    private final List<RunCursor> cursors = cursorsOf(readable);
 
     /** Whether it adds what it reads to the fetched records. */
     private final boolean keeps;
@@ -272,7 +282,9 @@ final class Runs {
     int first = isDueForFullMerge(entries) ? 0 : worthMerging(end, Long.MAX_VALUE);
     if (end - first >= 2) {
       long room = memory.mergeableBytes();
-      if (bytesOf(complete.subList(first, end)) > room) {
+      // A merge of all writes only what is alive.
+      double alive = first == 0 ? Math.min(1, (double) entries / Math.max(1, records())) : 1;
+      if (alive * bytesOf(complete.subList(first, end)) > room) {
         first = worthMerging(end, room);
       }
     }
@@ -309,6 +321,8 @@ final class Runs {
 
   /** The oldest of the runs before the end that are worth merging, within so many bytes. */
   private int worthMerging(int end, long maxBytes) {
+    // A read holds a block of each run, so there are fewer of those with large blocks.
+    int growth = Math.min(GROWTH, memory.fanIn(Run.largestBlockOf(complete)));
     int first = end;
     long bytes = 0;
     for (int each = end - 1; each >= 0; each--) {
@@ -316,7 +330,7 @@ final class Runs {
       bytes += run.blockBytes();
       if (bytes > maxBytes || (!growing.isEmpty() && run.lastAge <= growing.getLast().lastAge)) {
         break;
-      } else if (GROWTH * run.blockBytes() <= bytes) {
+      } else if (growth * run.blockBytes() <= bytes) {
         first = each;
       }
     }
@@ -326,15 +340,12 @@ final class Runs {
   private void mergePiece(Run merged) {
     List<Run> inputs = inputsOf(merged);
     boolean isOldest = inputs.getFirst().equals(complete.getFirst());
-    List<RunCursor> cursors = cursorsOf(inputs);
-    if (!merged.pieces.isEmpty()) {
-      byte[] limit = merged.pieces.getLast().index.limit();
-      cursors.forEach(cursor -> cursor.skipTo(limit));
-    }
+    List<RunCursor> cursors = cursorsOf(inputs.reversed());
     RunWriter writer = new RunWriter(merged, memory, /* filtered= */ true);
     for (MergedCursor records = new MergedCursor(cursors); records.nextKey(); ) {
       if (!isOldest || !LogRecord.isTombstone(records.bytes, records.at)) {
         if (writer.endsPieceBefore(records.bytes, records.keyAt(), records.keyLength())) {
+          raiseFloors(merged);
           return;
         }
         writer.add(records.bytes, records.at);
@@ -348,14 +359,18 @@ final class Runs {
     inputs.forEach(Run::release);
   }
 
+  private void raiseFloors(Run merged) {
+    byte[] limit = merged.pieces.getLast().index.limit();
+    inputsOf(merged).forEach(input -> input.raiseFloor(limit));
+  }
+
   private List<Run> inputsOf(Run merged) {
     return complete.stream().filter(merged::covers).toList();
   }
 
-  /** The newest first. */
   private static List<RunCursor> cursorsOf(List<Run> runs) {
     List<RunCursor> cursors = new ArrayList<>(runs.size());
-    for (Run run : runs.reversed()) {
+    for (Run run : runs) {
       cursors.add(new RunCursor(run));
     }
     return cursors;
@@ -365,13 +380,20 @@ final class Runs {
     return Stream.concat(complete.stream(), growing.stream());
   }
 
+  /** After any change to the runs. */
   private void measure() {
+    // A merged run and its inputs have no key in common, so their order does not matter.
+    readable =
+        all()
+            .filter(run -> !run.pieces.isEmpty())
+            .sorted(Comparator.comparingLong(run -> -run.lastAge))
+            .toList();
     long unmerged = 0;
     for (Run merged : growing) {
-      unmerged += Math.max(0, bytesOf(inputsOf(merged)) - merged.blockBytes());
+      unmerged += bytesOf(inputsOf(merged));
     }
     TableRoom.Use before = use;
-    use = new TableRoom.Use(all().mapToLong(Run::indexBytes).sum(), bytesOf(complete), unmerged);
+    use = new TableRoom.Use(all().mapToLong(Run::indexBytes).sum(), bytesOf(readable), unmerged);
     memory.room.ifPresent(room -> room.replace(before, use));
   }
 

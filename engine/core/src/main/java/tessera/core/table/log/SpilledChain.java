@@ -153,7 +153,7 @@ final class SpilledChain {
     }
     Object part = saved.parts.get(position - 1);
     return part instanceof Run.Piece piece
-        ? Optional.of(piece).filter(_ -> runs.has(piece.run())).map(this::pin)
+        ? Optional.of(piece).filter(runs::has).map(this::pin)
         : Optional.of((LogChain.Range) part).filter(log::has).map(log::again);
   }
 

@@ -16,6 +16,15 @@ public final class TableMemory {
   /** Spilled partitions have this fraction of the limit for recent writes, and for pending ones. */
   private static final int SHARE_FRACTION = 4;
 
+  /** One merge's blocks take this fraction of the limit. */
+  private static final int MERGE_FRACTION = 16;
+
+  /** Memory is counted again whenever this fraction of a share has been written. */
+  private static final int COUNTING_FRACTION = 16;
+
+  /** A few thousand more keys can make the maps of all partitions double. */
+  private static final int MAX_UNCOUNTED_BYTES = 16 << 10;
+
   /** Less than this fraction of a share is not worth a run. */
   private static final int LEAST_RUN_FRACTION = 4;
 
@@ -45,6 +54,7 @@ public final class TableMemory {
   final Optional<TableRoom> room;
 
   private final Optional<RunFiles> runFiles;
+  private final AtomicInteger heldPartitions = new AtomicInteger();
   private final AtomicInteger spilledPartitions = new AtomicInteger();
   private volatile long limitBytes = Long.MAX_VALUE / 2;
   private volatile long regionBytes = MIN_REGION_BYTES;
@@ -81,9 +91,13 @@ public final class TableMemory {
     return bytes < most / 4 ? 0 : Math.min(bytes, most);
   }
 
-  void add(long bytes) {
-    if (bytes != 0) {
-      heldBytes.addAndGet(bytes);
+  /** What one partition holds has changed. */
+  void recount(long beforeBytes, long bytes) {
+    if (bytes != beforeBytes) {
+      heldBytes.addAndGet(bytes - beforeBytes);
+    }
+    if ((bytes == 0) != (beforeBytes == 0)) {
+      heldPartitions.addAndGet(bytes == 0 ? -1 : 1);
     }
   }
 
@@ -124,7 +138,7 @@ public final class TableMemory {
 
   /** The most that a merge which begins now may write. */
   long mergeableBytes() {
-    return room.map(each -> each.mergeableBytes(limitBytes)).orElse(Long.MAX_VALUE);
+    return room.map(TableRoom::mergeableBytes).orElse(Long.MAX_VALUE);
   }
 
   boolean serves() {
@@ -149,15 +163,27 @@ public final class TableMemory {
     return heldBytes.get() > limitBytes + limitBytes / 8;
   }
 
-  /** What a spilled partition may keep of recent writes, and as much again of pending ones. */
+  /**
+   * What a spilled partition may keep of recent writes, and as much again of pending ones. Over the
+   * limit any partition may have to spill, so those of all tables divide the room.
+   */
   long shareBytes() {
-    long even = limitBytes / SHARE_FRACTION / Math.max(ownedPartitions, spilledPartitions.get());
+    return shareAmong((isOverLimit() ? heldPartitions : spilledPartitions).get());
+  }
+
+  private long shareAmong(int partitions) {
+    long even = limitBytes / SHARE_FRACTION / Math.max(ownedPartitions, partitions);
     return serves ? Math.min(even, MAX_SERVING_SHARE_BYTES) : even;
+  }
+
+  /** How much may be written to a partition before it counts its memory again. */
+  long uncountedBytes() {
+    return Math.min(MAX_UNCOUNTED_BYTES, shareAmong(heldPartitions.get()) / COUNTING_FRACTION);
   }
 
   int sortBytes() {
     // A nearly full heap has few free regions in a row.
-    return (int) Math.min(shareBytes() / 2, MAX_SORT_BYTES);
+    return (int) Math.min(shareAmong(spilledPartitions.get()) / 2, MAX_SORT_BYTES);
   }
 
   /** For sorting a map into a run. That of a serving job should need no file besides the run. */
@@ -175,9 +201,14 @@ public final class TableMemory {
     return Math.clamp(limitBytes / 1024, 1, MAX_BLOCK_BYTES);
   }
 
-  /** How many runs of pending writes are merged at once. */
-  int fanIn() {
-    return Math.clamp(limitBytes >> 20, 3, MAX_FAN_IN);
+  /**
+   * How many runs one thread may read at once. It holds a whole block of each, and a block has at
+   * least one record, however large.
+   */
+  int fanIn(int largestBlockBytes) {
+    long fitting = limitBytes / MERGE_FRACTION / Math.max(Run.CHUNK_BYTES, largestBlockBytes);
+    int least = largestBlockBytes > Run.CHUNK_BYTES ? 2 : Runs.GROWTH;
+    return Math.clamp(fitting, least, MAX_FAN_IN);
   }
 
   /** Small runs share a file until it has so many bytes. */

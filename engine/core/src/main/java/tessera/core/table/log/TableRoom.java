@@ -8,7 +8,7 @@ import tessera.protocol.Shortage;
 /**
  * How much further one worker's tables can grow by spilling. Two things end that: the runs' indexes
  * stay in memory, and their blocks fill the disk. A serving job is told in time to stop growing,
- * and puts off the merges that it has no room for. Safe for any thread.
+ * and puts off the merges that its disk has no room for. Safe for any thread.
  */
 final class TableRoom {
   /** A disk has its own runs, and on average four saved copies of as many. */
@@ -46,13 +46,9 @@ final class TableRoom {
     largestBytes.accumulateAndGet(partitionBytes, Math::max);
   }
 
-  /** The most that one more merge may write, for tables with this limit of memory. */
-  long mergeableBytes(long limitBytes) {
-    double blocksPerIndexByte = (double) blockBytes.get() / Math.max(1, indexBytes.get());
-    long byMemory = (long) (blocksPerIndexByte * (limitBytes - indexBytes.get()));
-    // Small merges go on whatever the indexes take, since each run has some of its own.
-    return Math.min(Math.max(byMemory, limitBytes), files.freeBytes() / COPIES)
-        - unmergedBytes.get();
+  /** The most that one more merge may write. It needs no memory, since it drops what it reads. */
+  long mergeableBytes() {
+    return files.freeBytes() / COPIES - unmergedBytes.get();
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -277,6 +278,7 @@ class SpillTest {
   private static final class Disk extends MemoryDisk {
     private int openFiles;
     private long writtenBytes;
+    private long readBytes;
     private long freeBytes = Long.MAX_VALUE;
     private boolean flipsABit;
 
@@ -293,6 +295,7 @@ class SpillTest {
 
         @Override
         public void read(long position, ByteBuffer into) throws IOException {
+          readBytes += into.remaining();
           file.read(position, into);
           into.put(0, (byte) (into.get(0) ^ (flipsABit ? 1 : 0)));
         }
@@ -562,6 +565,82 @@ class SpillTest {
     assertThat(isFull.stream().distinct())
         .containsExactly(Optional.empty(), Optional.of(false), Optional.of(true));
     assertThat(numbers.partition().bytes()).isLessThan(limit);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100", "40"})
+  void servingTableThatIsFullGetsRoomBackFromRemovalsWithinItsMemory(int removedPercent) {
+    int heap = 384 << 10;
+    TableMemory memory = new TableMemory(Optional.of(new LocalFiles(disk)), /* serves= */ true);
+    memory.resize(heap, 1);
+    Subject numbers = new Numbers(1, Lifetime.JOB, memory);
+    int keys = 0;
+    for (; memory.shortage(0).filter(Shortage::isFull).isEmpty(); keys += 100) {
+      fill(numbers, keys, keys + 100);
+    }
+
+    int removed = keys / 100 * removedPercent;
+    long most = 0;
+    for (int key = 0; key < removed; key++) {
+      numbers.write(WriteBuffer.REMOVE, key, 0);
+      if (key % 100 == 99) {
+        numbers.partition().commit();
+        most = Math.max(most, numbers.partition().bytes());
+      }
+    }
+    IntStream.range(0, 20_000).forEach(_ -> numbers.partition().commit());
+
+    assertThat(memory.shortage(0).filter(Shortage::isFull)).isEmpty();
+    assertThat(most).isLessThan(heap);
+    assertThat(numbers.entries()).hasSize(keys - removed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"12", "100"})
+  void manyTablesThatOneRoundFillsStayWithinTheLimit(int tables) {
+    int limit = 4 << 20;
+    TableMemory memory = limitedTo(limit);
+    List<Numbers> all =
+        IntStream.range(0, tables).mapToObj(_ -> new Numbers(1, Lifetime.JOB, memory)).toList();
+    LongSupplier held = () -> all.stream().mapToLong(each -> each.partition().bytes()).sum();
+    int keys = 600_000 / tables;
+    long most = 0;
+    for (int key = 0; key < keys; key++) {
+      for (Numbers each : all) {
+        each.write(WriteBuffer.UPDATE, key, 1);
+      }
+      most = key % 100 == 0 ? Math.max(most, held.getAsLong()) : most;
+    }
+    for (Numbers each : all) {
+      each.partition().commit();
+      most = Math.max(most, held.getAsLong());
+    }
+
+    assertThat(most).isLessThan(limit + limit / 2);
+    assertThat(all).allMatch(each -> each.partition().size() == keys);
+  }
+
+  @Test
+  void largeValuesAreMergedAFewAtATime() {
+    int limit = 8 << 20;
+    byte[] value = new byte[1 << 20];
+    try (RecordSorter sorter = new RecordSorter(limitedTo(limit))) {
+      // Half of them are of one key.
+      for (int write = 0; write < 63; write++) {
+        sorter.add(
+            WriteBuffer.PUT, new byte[] {(byte) (write % 2 * write)}, 0, 1, value, 0, value.length);
+        sorter.spill();
+      }
+      MergedCursor sorted = sorter.sorted();
+      disk.readBytes = 0;
+      assertThat(sorted.next()).isTrue();
+      assertThat(disk.readBytes).as("held for the first record").isLessThan(3L * value.length);
+      int count = 1;
+      for (; sorted.next(); count++) {
+        assertThat(sorted.bytes.length).isLessThan(2 * value.length);
+      }
+      assertThat(count).isEqualTo(63);
+    }
   }
 
   @Test
