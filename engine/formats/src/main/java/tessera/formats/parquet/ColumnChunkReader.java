@@ -14,7 +14,6 @@ import org.apache.parquet.column.ColumnReader;
 import org.apache.parquet.column.impl.ColumnReaderImpl;
 import org.apache.parquet.column.page.DataPage;
 import org.apache.parquet.column.page.DictionaryPage;
-import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.example.data.simple.NanoTime;
 import org.apache.parquet.io.api.PrimitiveConverter;
@@ -131,7 +130,7 @@ final class ColumnChunkReader {
   ColumnChunkReader(
       ColumnDescriptor column,
       ParquetColumns.Column wanted,
-      PageReadStore rowGroup,
+      PageReader chunk,
       OpenSplit input,
       boolean asFloats)
       throws IOException {
@@ -164,8 +163,7 @@ final class ColumnChunkReader {
     shownScale = Math.max(scale, wanted.declared().map(TablePart.Column::scale).orElse(0));
     PageReader pages =
         new NonEmptyPages(
-            rowGroup.getPageReader(column),
-            page -> rules.isFirst() ? page : FooterCheck.checkRequired(page, column));
+            chunk, page -> rules.isFirst() ? page : FooterCheck.checkRequired(page, column));
     if (type == ValueType.TEXT && physicalType == PrimitiveTypeName.BINARY) {
       entries = new TextPages(column, pages);
     } else if (asFloats && isInList() && scale < 0 && FloatPages.reads(type, field)) {

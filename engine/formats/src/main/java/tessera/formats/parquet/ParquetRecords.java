@@ -2,18 +2,22 @@ package tessera.formats.parquet;
 
 import java.io.IOException;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.ColumnDescriptor;
-import org.apache.parquet.column.page.PageReadStore;
+import org.apache.parquet.column.page.PageReader;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.hadoop.ParquetFileReader;
 import org.apache.parquet.hadoop.metadata.BlockMetaData;
 import org.apache.parquet.hadoop.metadata.ColumnChunkMetaData;
+import org.apache.parquet.hadoop.metadata.ColumnPath;
 import org.apache.parquet.hadoop.metadata.CompressionCodecName;
 import tessera.api.BadInputException;
 import tessera.formats.codecs.Codecs;
@@ -30,6 +34,8 @@ import tessera.formats.records.TableColumns;
 
 /** Reads Parquet. A row group belongs to the split that holds its middle. */
 public final class ParquetRecords implements RecordFormat {
+  /** For the columns of a row group together. Each read may be a round trip to a store. */
+  private static final int BUFFERED_BYTES = 16 << 20;
 
   @Override
   public void read(OpenSplit input, RecordSink sink, BadRecordLog log) throws IOException {
@@ -72,19 +78,25 @@ public final class ParquetRecords implements RecordFormat {
               && !batch.exploded
               && selection.columns().stream()
                   .anyMatch(column -> table.schema().typeOf(column).isList());
-      for (BlockMetaData block : reader.getRowGroups()) {
+      for (int number = 0; number < reader.getRowGroups().size(); number++) {
+        BlockMetaData block = reader.getRowGroups().get(number);
         long first = Math.max(0, block.getRowIndexOffset());
         if (block.getRowCount() == 0
             || first >= range.end()
             || first + block.getRowCount() <= range.first()) {
-          reader.skipNextRowGroup();
           continue;
         }
-        try (PageReadStore group = decode(input, reader::readNextRowGroup)) {
+        int groupNumber = number;
+        PageCodecs codecs = new PageCodecs();
+        try {
+          List<PageReader> chunks =
+              decode(input, () -> pagesOf(input, reader, groupNumber, leaves, codecs));
           RowGroup rows =
               decode(
                   input,
-                  () -> new RowGroup(group, leaves, wanted, sink, deleted, listsAreNull, input));
+                  () ->
+                      new RowGroup(
+                          block, chunks, leaves, wanted, sink, deleted, listsAreNull, input));
           // Flushed apart from the decoding, so that what the sink throws is not taken for damage.
           while (decode(input, () -> rows.fill(batch, stored))) {
             for (int at = 0; at < selection.columns().size(); at++) {
@@ -100,6 +112,8 @@ public final class ParquetRecords implements RecordFormat {
             }
             batch.flush();
           }
+        } finally {
+          codecs.release();
         }
       }
       // Last, so that a sample ends before it. Of those who share a split, the first does it.
@@ -109,6 +123,29 @@ public final class ParquetRecords implements RecordFormat {
     } catch (BadRecordLog.LimitExceeded e) {
       throw e.at(location + ": row " + e.position, List.of(), sink.content().takesOptions());
     }
+  }
+
+  private static List<PageReader> pagesOf(
+      OpenSplit input,
+      ParquetFileReader reader,
+      int group,
+      List<ColumnDescriptor> leaves,
+      PageCodecs codecs)
+      throws IOException {
+    if (input.rules.isEarlier()) {
+      // Their checkpoints hold checksums of what the library reads, in its order.
+      return leaves.stream().map(reader.readRowGroup(group)::getPageReader).toList();
+    }
+    Map<ColumnPath, ColumnChunkMetaData> byPath = new HashMap<>();
+    reader.getRowGroups().get(group).getColumns().forEach(each -> byPath.put(each.getPath(), each));
+    return leaves.stream()
+        .map(
+            leaf ->
+                Objects.requireNonNull(
+                    byPath.get(ColumnPath.get(leaf.getPath())), "a row group lacks a column"))
+        .<PageReader>map(
+            chunk -> new ChunkPages(input, chunk, codecs, BUFFERED_BYTES / leaves.size()))
+        .toList();
   }
 
   @Override
@@ -158,7 +195,8 @@ public final class ParquetRecords implements RecordFormat {
     private long nextDeleted = -1;
 
     RowGroup(
-        PageReadStore group,
+        BlockMetaData group,
+        List<PageReader> chunks,
         List<ColumnDescriptor> leaves,
         List<ParquetColumns.Column> wanted,
         RecordSink sink,
@@ -169,13 +207,14 @@ public final class ParquetRecords implements RecordFormat {
       this.deleted = deleted;
       this.listsAreNull = listsAreNull;
       RecordSink.RowRange range = sink.rows();
-      long first = group.getRowIndexOffset().orElse(0L);
+      long first = Math.max(0, group.getRowIndexOffset());
       row = Math.max(first, range.first());
       lastRow = Math.min(first + group.getRowCount(), range.end());
       columns = new ColumnChunkReader[leaves.size()];
       for (int i = 0; i < columns.length; i++) {
         columns[i] =
-            new ColumnChunkReader(leaves.get(i), wanted.get(i), group, input, sink.takesFloats());
+            new ColumnChunkReader(
+                leaves.get(i), wanted.get(i), chunks.get(i), input, sink.takesFloats());
         columns[i].skip(row - first);
       }
     }
