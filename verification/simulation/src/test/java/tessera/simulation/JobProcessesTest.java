@@ -657,6 +657,23 @@ class JobProcessesTest {
   }
 
   @Test
+  void aJobIsBlamedForMemoryOffTheHeapOnlyInAProcessOfItsOwn() {
+    cluster.offer("short", () -> (_, _) -> _ -> {});
+    Submission finished = submit("short", GIB);
+    await(() -> finished.state() == JobState.DONE);
+    SimulatedChild reused = child(Role.EXECUTOR, "short");
+    Submission next = running("next", GIB);
+
+    assertThat(reused.job()).isEqualTo("next");
+    reused.setResidentBytes(2 * GIB);
+    await(() -> kinds(next).contains("recovery") || next.state() == JobState.FAILED);
+    assertThat(next.state()).isEqualTo(JobState.RUNNING);
+
+    child(Role.EXECUTOR, "next").setResidentBytes(2 * GIB);
+    await(() -> next.state() == JobState.FAILED);
+  }
+
+  @Test
   void aJobNeverLearnsOfAnIdleProcessThatWasPaused() {
     world.eventQueue().runFor(2 * SECOND);
     child(Role.DRIVER, "").process().pauseAlone();

@@ -166,6 +166,13 @@ final class ExecutorSlot implements Launcher.Listener {
     }
   }
 
+  /** It holds too much off the heap. */
+  void killForMemory(String taken) {
+    if (lease != null) {
+      lease.killForMemory(taken);
+    }
+  }
+
   Processes.Report report() {
     return new Processes.Report(
         request.job(),

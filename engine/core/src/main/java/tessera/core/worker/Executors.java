@@ -262,7 +262,7 @@ final class Executors {
       long heapBytes = Math.max(slot.heapBytes(), shareOf(slot));
       if (!slot.hasBudget()
           && slot.residentBytes() > heapBytes + heapBytes / COLLECTOR_PARTS + JVM_BYTES) {
-        slot.kill(Cause.OUT_OF_MEMORY, "ran out of memory: " + taken(slot, resident));
+        slot.killForMemory(taken(slot, resident));
         return;
       }
     }
