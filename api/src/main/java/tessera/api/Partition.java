@@ -44,6 +44,14 @@ public interface Partition {
     return Long.MAX_VALUE;
   }
 
+  /**
+   * For a service: about how many bytes of the heap this partition may use beside its tables, as
+   * for {@link Derived} state. It shrinks when its worker takes over more partitions.
+   */
+  default long stateRoomBytes() {
+    return Long.MAX_VALUE;
+  }
+
   LongTable.View of(LongTable table);
 
   DoubleTable.View of(DoubleTable table);

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import tessera.api.Codec;
 import tessera.api.Controller;
@@ -25,13 +26,19 @@ import tessera.frontier.protocol.Url;
  * <p>In each pass a partition takes in what the last pass sent it, and then reads on through its
  * URLs, and sends copies of those that belong elsewhere. At a queue's end it removes them. Its
  * progress and the transfers are in tables, so any pass may be saved. No call is answered
- * meanwhile.
+ * meanwhile. Before any of that, passes of their own move all {@link FormerQueues}.
  */
 final class Conversion {
-  private static final int READ_EACH_PASS = 1 << 18;
+  private static final int MOST_READ_EACH_PASS = 1 << 18;
+
+  /** What a pass holds in memory for each URL that it counts. */
+  private static final int BYTES_OF_READ = 256;
+
+  /** A partition with former queues left adds this to what is unfinished, and others 1. */
+  private static final long MOVING = 1L << 32;
 
   /** A queue counts as so many URLs, since it stays in memory until the pass ends. */
-  private static final int COST_OF_QUEUE = 8;
+  static final int COST_OF_QUEUE = 8;
 
   private static final int QUEUES_READ_TOGETHER = 256;
 
@@ -58,6 +65,7 @@ final class Conversion {
   private final ObjectTable<Long, List<QueueTransfer>> transfers;
   private final LongAggregate unfinished;
   private final Kernel<Codec.Nothing> convert;
+  private final Kernel<Codec.Nothing> move;
 
   Conversion(Tables tables, FrontierTables saved, Derived<FrontierPartition> held) {
     this.saved = saved;
@@ -66,6 +74,7 @@ final class Conversion {
     transfers = saved.transfers();
     unfinished = tables.longAggregate("unconverted", Merge.sum());
     convert = tables.kernel("convert", this::convert);
+    move = tables.kernel("move", this::move);
   }
 
   /**
@@ -91,19 +100,38 @@ final class Conversion {
 
   /** Runs the passes that are left. */
   void finish(Controller controller) {
-    do {
-      controller.pass(convert);
-    } while (controller.get(unfinished) != 0);
+    for (long left = 1; left != 0; left = controller.get(unfinished)) {
+      controller.pass(left >= MOVING ? move : convert);
+    }
+  }
+
+  private void move(Partition partition) {
+    boolean goesOn = false;
+    if (saved.formerQueues().areLeftIn(partition)) {
+      long key = FrontierTables.key(partition.index(), 1);
+      Progress before = partition.of(progress).get(key).orElse(Progress.at(0));
+      Pass pass = new Pass(partition);
+      Optional<Progress> after =
+          saved.formerQueues().move(pass.frontier, partition, pass.round, before, pass.readsLeft);
+      pass.frontier.endRound(pass.round);
+      after.ifPresentOrElse(
+          each -> partition.of(progress).put(key, each), () -> partition.of(progress).remove(key));
+      goesOn = after.isPresent();
+    }
+    partition.update(unfinished, goesOn ? MOVING : 1);
   }
 
   private void convert(Partition partition) {
+    if (saved.formerQueues().areLeftIn(partition)) {
+      // Others have no queues yet, and so send nothing that this one would have to take in.
+      move(partition);
+      return;
+    }
     long ownKey = FrontierTables.key(partition.index(), 0);
     Progress before = partition.of(progress).get(ownKey).orElse(Progress.at(0));
     Map<Long, List<QueueTransfer>> arrived = new TreeMap<>();
     partition.of(transfers).forEach(arrived::put);
-    if (before.equals(Progress.DONE)
-        && arrived.isEmpty()
-        && partition.of(saved.formerQueues().saved()).size() == 0) {
+    if (before.equals(Progress.DONE) && arrived.isEmpty()) {
       return;
     }
     Pass pass = new Pass(partition);
@@ -135,13 +163,14 @@ final class Conversion {
     final FrontierPartition frontier;
     final RoundWrites round;
     final Map<Integer, List<QueueTransfer>> outgoing = new TreeMap<>();
-    private int readsLeft = READ_EACH_PASS;
+    private long readsLeft;
     private long bytesLeft;
 
     Pass(Partition partition) {
       this.partition = partition;
       frontier = partition.get(held);
       round = frontier.beginRound(partition);
+      readsLeft = Math.clamp(round.stateRoomBytes() / BYTES_OF_READ, 1, MOST_READ_EACH_PASS);
       bytesLeft = SENT_BYTES_EACH_PASS / partition.count();
     }
 

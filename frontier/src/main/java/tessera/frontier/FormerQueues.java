@@ -1,12 +1,10 @@
 package tessera.frontier;
 
-import static tessera.frontier.FrontierTables.upper;
-
-import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.List;
+import java.util.Optional;
 import tessera.api.ObjectTable;
 import tessera.api.Partition;
+import tessera.frontier.Conversion.Progress;
 import tessera.frontier.protocol.QueueName;
 
 /**
@@ -27,38 +25,69 @@ record FormerQueues(ObjectTable<Long, Saved> saved, ObjectTable<Long, Long> limi
       boolean everLeased,
       boolean deleted) {}
 
+  boolean areLeftIn(Partition partition) {
+    return partition.of(saved).size() > 0;
+  }
+
   /**
-   * Moves a partition's queues to the present tables, if it has any here. They keep their numbers,
-   * so no URL is read. It takes one round, and less memory than the former release needed.
+   * Moves the next of a partition's queues to the present tables, in the order of their numbers,
+   * which they keep. So no URL is read. A queue stays here until its dates are in their tree.
+   *
+   * @param from where the last pass stopped: at a queue that it had begun, or at position 0
+   * @param reads how much to do, as {@link Conversion} counts it
+   * @return where to go on, unless all have been moved
    */
-  void moveTo(Queues queues, Partition partition, RoundWrites round) {
-    Map<Integer, Saved> byNumber = new TreeMap<>();
-    partition.of(saved).forEach((key, queue) -> byNumber.put(upper(key), queue));
-    if (byNumber.isEmpty()) {
-      return;
+  Optional<Progress> move(
+      FrontierPartition frontier,
+      Partition partition,
+      RoundWrites round,
+      Progress from,
+      long reads) {
+    Queues queues = frontier.queues;
+    int position = from.position();
+    for (long left = partition.of(saved).size(); left > 0; reads -= Conversion.COST_OF_QUEUE) {
+      if (reads <= 0) {
+        return Optional.of(Progress.at(queues.nextNumber()));
+      }
+      int number = position > 0 ? from.queue() : queues.nextNumber();
+      Saved former = partition.of(saved).get(FrontierTables.key(number, 0)).orElse(null);
+      if (former == null) {
+        queues.skipNext(round);
+        continue;
+      }
+      Queue queue =
+          position > 0
+              ? queues.withNumbers(round, List.of(number)).getFirst()
+              : add(queues, partition, round, former);
+      int end =
+          former.deleted || former.members == former.fresh + former.finished ? 0 : former.members;
+      for (; position < end && reads > 0; position++, reads--) {
+        int slot = queue.members.slot(round, position);
+        round
+            .dates()
+            .get(queue.key(slot))
+            .ifPresent(date -> queue.scheduled.index(round, slot, date));
+        frontier.leases.holdSaved(round, queue, slot);
+      }
+      queues.changed(round, queue);
+      if (position < end) {
+        return Optional.of(new Progress(number, position, 0, 0));
+      }
+      partition.of(saved).remove(queue.key(0));
+      partition.of(limits).remove(queue.key(0));
+      position = 0;
+      left--;
     }
-    Map<Integer, Queue> moved = new TreeMap<>();
-    byNumber.forEach(
-        (number, former) -> {
-          Queue queue = queues.addAs(round, former.name, number);
-          queue.takeOver(former);
-          queue.limit = partition.of(limits).get(queue.key(0)).orElse(0L);
-          if (former.deleted) {
-            queues.delete(round, queue);
-          }
-          moved.put(number, queue);
-          partition.of(saved).remove(queue.key(0));
-          partition.of(limits).remove(queue.key(0));
-        });
-    round
-        .dates()
-        .forEachSaved(
-            (key, date) -> {
-              Queue queue = Objects.requireNonNull(moved.get(upper(key)));
-              if (!queue.isDeleted()) {
-                queue.scheduled.index(round, key.intValue(), date);
-              }
-            });
-    moved.values().forEach(queue -> queues.changed(round, queue));
+    return Optional.empty();
+  }
+
+  private Queue add(Queues queues, Partition partition, RoundWrites round, Saved former) {
+    Queue queue = queues.addNext(round, former.name);
+    queue.takeOver(former);
+    queue.limit = partition.of(limits).get(queue.key(0)).orElse(0L);
+    if (former.deleted) {
+      queues.delete(round, queue);
+    }
+    return queue;
   }
 }

@@ -47,6 +47,7 @@ final class FrontierPartition {
   private final DeduplicationLog deduplicationLog;
   private Settings settings;
   private Nodes.Saved savedNodes;
+  private Queues.Saved savedQueues;
   private Optional<String> whyFull = Optional.empty();
 
   /** The round in which it was built, until that goes on. */
@@ -61,12 +62,12 @@ final class FrontierPartition {
     Roots roots = round.roots().get(ownKey).orElse(Roots.INITIAL);
     recoveries = roots.recoveries + 1;
     savedNodes = roots.nodes;
+    savedQueues = roots.queues;
     KeySpace keys = new KeySpace(partition.index(), partition.count());
     nodes = new Nodes(keys, roots.nodes);
     order = new RankOrder(ranks, nodes, recoveries);
     queueScheduler = new QueueScheduler(roots.clock, settings.delaySeconds(), round.nanos());
     queues = new Queues(round, keys, nodes, queueScheduler, roots.queues);
-    tables.formerQueues().moveTo(queues, partition, round);
     leases = new Leases(round, queues);
     deduplicationLog = new DeduplicationLog(round, partition.index());
   }
@@ -83,12 +84,12 @@ final class FrontierPartition {
     long createdNodes = nodes.saved().nextId() - savedNodes.nextId();
     boolean changed = queues.save(round);
     changed |= nodes.sweep(round, 2 * createdNodes);
-    if (changed) {
+    if (changed || !queues.saved().equals(savedQueues)) {
       savedNodes = nodes.saved();
+      savedQueues = queues.saved();
       round
           .roots()
-          .replace(
-              ownKey, new Roots(savedNodes, queues.saved(), queueScheduler.saved(), recoveries));
+          .replace(ownKey, new Roots(savedNodes, savedQueues, queueScheduler.saved(), recoveries));
     }
     round.flush();
   }
@@ -110,7 +111,7 @@ final class FrontierPartition {
           envelopes.get(at).partitions() == partition.count()
               ? commands
                   .get(at)
-                  .map(it -> hasNumbersFor(round, it) ? run(round, room, it) : new Answer.Full())
+                  .map(it -> hasRoomFor(round, it) ? run(round, room, it) : new Answer.Full())
                   .orElseGet(Answer.Unreadable::new)
               : new Answer.Resized(partition.count()));
     }
@@ -154,16 +155,20 @@ final class FrontierPartition {
     queues.changed(round, ended.queue());
   }
 
-  private boolean hasNumbersFor(RoundWrites round, Command command) {
-    return queues.canAdd(
-        round,
-        switch (command) {
-          case Command.Put put -> put.items().stream().map(item -> item.url().queue()).toList();
-          case Command.Once(_, _, Change.Delay delay) -> List.of(delay.queue());
-          case Command.Once(_, _, Change.Block block) -> List.of(block.queue());
-          case Command.Once(_, _, Change.Limit limit) -> List.of(limit.queue());
-          default -> List.of();
-        });
+  /** An item whose crawl has no room is refused by itself. */
+  private boolean hasRoomFor(RoundWrites round, Command command) {
+    return switch (command) {
+      case Command.Put put ->
+          queues.canAdd(round, put.items().stream().map(item -> item.url().queue()).toList());
+      case Command.Once(_, _, Change.Delay delay) -> hasRoomFor(round, delay.queue());
+      case Command.Once(_, _, Change.Block block) -> hasRoomFor(round, block.queue());
+      case Command.Once(_, _, Change.Limit limit) -> hasRoomFor(round, limit.queue());
+      default -> true;
+    };
+  }
+
+  private boolean hasRoomFor(RoundWrites round, QueueName queue) {
+    return queues.canAdd(round, List.of(queue)) && queues.hasRoomFor(round, queue.crawl());
   }
 
   private Answer run(RoundWrites round, AnswerRoom room, Command command) {
@@ -176,7 +181,7 @@ final class FrontierPartition {
                   new LeaseBatch(
                           round, queues, queueScheduler, leases, order, lease, room.shareBytes)
                       ::make)
-              : new Answer.Leased(List.of(), 0, false, 0);
+              : new Answer.Leased(List.of(), 0, false, 0, false);
       case Command.Delivered(long token, long termMillis) ->
           new Answer.Done(leases.shorten(round, token, termMillis));
       case Command.Extend extend -> new Answer.Done(extend(round, extend));
@@ -215,6 +220,11 @@ final class FrontierPartition {
       } else if (whyFull.isPresent() && isNew(round, item.url())) {
         refused.add(at);
         cause = whyFull.map(why -> "the frontier is full, and takes no new URLs: " + why);
+      } else if (!queues.hasRoomFor(round, item.url().queue().crawl())) {
+        refused.add(at);
+        cause =
+            Optional.of(
+                "the frontier has no memory for another crawl; delete some, or add workers");
       } else if (put(round, item, asked.today()) == Outcome.REFUSED) {
         refused.add(at);
         cause =

@@ -63,6 +63,7 @@ record FrontierTables(
         partition ->
             new RoundWrites(
                 partition.nanoTime(),
+                partition.stateRoomBytes(),
                 new WriteOverlay<>(partition.of(urls)),
                 new WriteOverlay<>(partition.of(pages)),
                 new WriteOverlay<>(partition.of(tails)),

@@ -43,6 +43,8 @@ final class LeaseBatch {
   /** The size of the URL that did not fit, once one has not. */
   private int leftOutBytes;
 
+  private boolean outOfRoom;
+
   LeaseBatch(
       RoundWrites round,
       Queues queues,
@@ -82,7 +84,8 @@ final class LeaseBatch {
     } else {
       more = takeInTurns();
     }
-    return new Answer.Leased(urls, servedQueues, more, urls.isEmpty() ? leftOutBytes : 0);
+    return new Answer.Leased(
+        urls, servedQueues, more, urls.isEmpty() ? leftOutBytes : 0, outOfRoom);
   }
 
   /**
@@ -182,7 +185,9 @@ final class LeaseBatch {
   private void takeFrom(Queue queue) {
     int taken = 0;
     for (; queue.leased < wanted.perQueue() && !queue.isAtLimit(); taken++) {
-      Optional<Queue.Next> next = queue.next(round, asked.today(), order);
+      outOfRoom = leases.bytes() >= round.stateRoomBytes() - round.crawlRoomBytes();
+      Optional<Queue.Next> next =
+          outOfRoom ? Optional.empty() : queue.next(round, asked.today(), order);
       if (next.isEmpty() || !include(next.get().url())) {
         break;
       }
@@ -215,6 +220,6 @@ final class LeaseBatch {
   }
 
   private boolean full() {
-    return leftOutBytes > 0;
+    return leftOutBytes > 0 || outOfRoom;
   }
 }

@@ -33,11 +33,16 @@ final class Leases {
   private static final Comparator<Held> BY_END =
       Comparator.comparingLong(Held::endNanos).thenComparingLong(Held::key);
 
+  // What a lease takes of the heap, and a queue that has any, without its key.
+  private static final int LEASE_BYTES = 320;
+  private static final int QUEUE_BYTES = 900;
+
   private final Map<Long, Held> byKey = new HashMap<>();
   private final Map<Long, NavigableSet<Held>> byToken = new HashMap<>();
   private final NavigableSet<Held> byEnd = new TreeSet<>(BY_END);
 
   private final Queues queues;
+  private long queueBytes;
 
   Leases(RoundWrites round, Queues queues) {
     this.queues = queues;
@@ -53,6 +58,18 @@ final class Leases {
       byQueue
           .getOrDefault(queue.number, Map.of())
           .forEach((slot, saved) -> hold(round, queue, slot, saved));
+    }
+  }
+
+  /** About what they take of the heap, with the queues that they keep there. */
+  long bytes() {
+    return (long) LEASE_BYTES * byKey.size() + queueBytes;
+  }
+
+  /** Holds a URL's saved lease, if it has one, in a queue that has come since the recovery. */
+  void holdSaved(RoundWrites round, Queue queue, int slot) {
+    if (!holds(queue, slot)) {
+      round.leases().get(queue.key(slot)).ifPresent(lease -> hold(round, queue, slot, lease));
     }
   }
 
@@ -165,7 +182,9 @@ final class Leases {
     }
     byEnd.add(held);
     byToken.computeIfAbsent(held.token, _ -> new TreeSet<>(BY_END)).add(held);
-    held.queue.leased++;
+    if (held.queue.leased++ == 0) {
+      queueBytes += QUEUE_BYTES + held.queue.name.key().length();
+    }
     held.queue.crawl.leased++;
   }
 
@@ -176,6 +195,7 @@ final class Leases {
         held.token, (_, granted) -> granted.remove(held) && granted.isEmpty() ? null : granted);
     held.queue.crawl.leased--;
     if (--held.queue.leased == 0) {
+      queueBytes -= QUEUE_BYTES + held.queue.name.key().length();
       queues.unpin(held.queue);
     }
   }

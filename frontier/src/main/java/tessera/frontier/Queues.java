@@ -37,6 +37,9 @@ final class Queues {
 
   private static final int MIN_KEPT = 64;
 
+  /** What a crawl takes of the heap, with the longest name. */
+  private static final int CRAWL_BYTES = 1536;
+
   /** So many deleted queues are read at once. */
   private static final int SWEPT_TOGETHER = 64;
 
@@ -233,6 +236,12 @@ final class Queues {
         || names.stream().distinct().filter(name -> find(round, name).isEmpty()).count() <= left;
   }
 
+  /** Every crawl stays in memory, so a new one needs room there. */
+  boolean hasRoomFor(RoundWrites round, String crawl) {
+    return crawls.containsKey(crawl)
+        || (long) CRAWL_BYTES * crawlsById.size() < round.crawlRoomBytes();
+  }
+
   Queue findOrAdd(RoundWrites round, QueueName name) {
     return find(round, name).orElseGet(() -> add(round, name, takeNumber(round)));
   }
@@ -243,12 +252,19 @@ final class Queues {
     return freed.map(Entry::id).orElseGet(() -> keys.number(nextIndex++));
   }
 
-  /** Adds a queue under a number that is greater than all so far. */
-  Queue addAs(RoundWrites round, QueueName name, int number) {
-    while (keys.number(nextIndex++) < number) {
-      free.add(round, new Entry(0, keys.number(nextIndex - 1)));
-    }
-    return add(round, name, number);
+  /** The least number that no queue has had. */
+  int nextNumber() {
+    return keys.number(nextIndex);
+  }
+
+  /** Adds a queue under that number. */
+  Queue addNext(RoundWrites round, QueueName name) {
+    return add(round, name, keys.number(nextIndex++));
+  }
+
+  /** Leaves that number to a later queue. */
+  void skipNext(RoundWrites round) {
+    free.add(round, new Entry(0, keys.number(nextIndex++)));
   }
 
   private Queue add(RoundWrites round, QueueName name, int number) {

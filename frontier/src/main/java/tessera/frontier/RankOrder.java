@@ -22,13 +22,19 @@ import tessera.formats.urls.NormalUrls;
  * again after a new version or a recovery, which may be in a cluster with another such table.
  */
 final class RankOrder {
-  /**
-   * A partition examines about this many URLs in a round, so that a large queue delays nobody much.
-   */
-  private static final int URLS_EACH_ROUND = 1 << 15;
+  /** A shorter URL costs as much to examine as one of this length. */
+  private static final int LEAST_URL_BYTES = 128;
 
-  /** A queue that is being leased from gets this many even once those are used up. */
-  private static final int LEAST_URLS_EACH_QUEUE = 256;
+  /**
+   * A partition examines URLs of about so many bytes in a round, so that a large queue delays
+   * nobody much, and long URLs fit in memory.
+   */
+  private static final int BYTES_EACH_ROUND = LEAST_URL_BYTES << 15;
+
+  /** A queue that is being leased from gets so many even once those are used up. */
+  private static final int LEAST_BYTES_EACH_QUEUE = LEAST_URL_BYTES << 8;
+
+  private static final int URLS_READ_TOGETHER = 1024;
 
   /** Crawling goes on without a table that cannot be read, and tries it again after this long. */
   private static final Duration PAUSE = Duration.ofMinutes(1);
@@ -42,7 +48,7 @@ final class RankOrder {
   private long failedVersion;
   private long failedNanos;
   private final Set<Queue> examinedThisRound = new HashSet<>();
-  private int budget;
+  private long budget;
 
   RankOrder(Optional<PublishedInput> input, Nodes nodes, long recoveries) {
     this.nodes = nodes;
@@ -62,7 +68,7 @@ final class RankOrder {
   }
 
   void beginRound(Partition partition) {
-    budget = URLS_EACH_ROUND;
+    budget = BYTES_EACH_ROUND;
     table =
         input
             .map(partition::of)
@@ -89,7 +95,7 @@ final class RankOrder {
       queue.ranked = ranked;
     }
     if (examinedThisRound.add(queue) || budget > 0) {
-      lookUp(round, unexamined(round, queue, ranked, Math.max(budget, LEAST_URLS_EACH_QUEUE)));
+      lookUp(round, unexamined(round, queue, ranked, Math.max(budget, LEAST_BYTES_EACH_QUEUE)));
     }
     for (; !ranked.byRank.isEmpty(); ranked.removeBest(round)) {
       int slot = queue.members.slot(round, ranked.bestPosition(round));
@@ -118,21 +124,24 @@ final class RankOrder {
     examinedThisRound.clear();
   }
 
-  private List<Candidate> unexamined(RoundWrites round, Queue queue, RankedUrls ranked, int most) {
-    int position = ranked.examined;
-    int count = Math.clamp(most, 0, queue.members.count() - position);
-    ranked.examined += count;
-    budget -= count;
-    List<Long> keys =
-        Queue.keysOf(round, List.of(new Queue.Stretch(queue, position, ranked.examined)));
-    round.urls().prefetch(keys.stream());
+  private List<Candidate> unexamined(
+      RoundWrites round, Queue queue, RankedUrls ranked, long bytes) {
     List<Candidate> candidates = new ArrayList<>();
-    for (long key : keys) {
-      StoredUrl url = queue.stored(round, (int) key);
-      if (queue.isFresh(round, (int) key, url)) {
-        candidates.add(new Candidate(ranked, position, url.in(queue.name).text()));
+    for (long enough = budget - bytes;
+        budget > enough && ranked.examined < queue.members.count(); ) {
+      int count = Math.clamp((budget - enough) / LEAST_URL_BYTES, 1, URLS_READ_TOGETHER);
+      int end = Math.min(queue.members.count(), ranked.examined + count);
+      List<Long> keys =
+          Queue.keysOf(round, List.of(new Queue.Stretch(queue, ranked.examined, end)));
+      round.urls().prefetch(keys.stream());
+      for (int at = 0; at < keys.size() && budget > enough; at++, ranked.examined++) {
+        int slot = keys.get(at).intValue();
+        StoredUrl url = queue.stored(round, slot);
+        budget -= Math.max(LEAST_URL_BYTES, url.rest().length());
+        if (queue.isFresh(round, slot, url)) {
+          candidates.add(new Candidate(ranked, ranked.examined, url.in(queue.name).text()));
+        }
       }
-      position++;
     }
     return candidates;
   }

@@ -5,8 +5,9 @@ import java.util.function.Predicate;
 import tessera.frontier.protocol.QueueName;
 
 /**
- * One partition's write overlays on the {@link FrontierTables} for one round, and the monotonic
- * time. The first six have a queue's number in the upper half of a key, and this in the lower:
+ * One partition's write overlays on the {@link FrontierTables} for one round, the monotonic time,
+ * and its {@link tessera.api.Partition#stateRoomBytes}. The first six have a queue's number in the
+ * upper half of a key, and this in the lower:
  *
  * @param urls by slot: a hash of the URL, or the next number that its queue had free
  * @param pages by page number: a queue's slots in the order of their discovery
@@ -25,6 +26,7 @@ import tessera.frontier.protocol.QueueName;
  */
 record RoundWrites(
     long nanos,
+    long stateRoomBytes,
     WriteOverlay<StoredUrl> urls,
     WriteOverlay<int[]> pages,
     WriteOverlay<QueueSlots.Tail> tails,
@@ -38,6 +40,11 @@ record RoundWrites(
     WriteOverlay<FrontierTables.Settings> settings,
     WriteOverlay<DeduplicationLog.Saved> receipts,
     Predicate<QueueName> isFormerKey) {
+
+  /** The part of the room that is for crawls. Leases have the rest. */
+  long crawlRoomBytes() {
+    return stateRoomBytes / 4;
+  }
 
   void flush() {
     List.of(

@@ -15,6 +15,11 @@ public record Placement(int[] owners, List<Machine> machines) {
   private static final int SERVING_ROUND_FRACTION = 64;
 
   /**
+   * A serving job's tables take up to half of a heap. Its state and its messages share the rest.
+   */
+  private static final int STATE_FRACTION = 4;
+
+  /**
    * A worker's host, as it advertises it, its threads, and the heap that it has in all.
    *
    * @param wholeHeapBytes the heap that it would have, had none been taken away for other jobs
@@ -40,6 +45,13 @@ public record Placement(int[] owners, List<Machine> machines) {
   public long servingRoundBytes() {
     long leastHeapBytes = machines.stream().mapToLong(Machine::heapBytes).min().orElseThrow();
     return Math.max(1, leastHeapBytes / SERVING_ROUND_FRACTION);
+  }
+
+  /** See {@link tessera.api.Partition#stateRoomBytes}. */
+  public long stateRoomBytes(int worker) {
+    return machines.get(worker).heapBytes
+        / STATE_FRACTION
+        / Math.max(1, partitionsOf(worker).length);
   }
 
   public int partitions() {

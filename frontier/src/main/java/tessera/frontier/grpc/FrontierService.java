@@ -162,6 +162,12 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
             done.set(new Step(handout, exhausted || wanted.key().isPresent()));
           });
       Step step = Objects.requireNonNull(done.get());
+      if (step.handout.outOfRoom && bytes.get() == 0) {
+        throw Status.RESOURCE_EXHAUSTED
+            .withDescription(
+                "the frontier's leases fill its memory; complete some URLs, ask for shorter terms, or add workers")
+            .asRuntimeException();
+      }
       window.sent(step.handout.queues, bytes.get() - bytesBefore);
       long queuedNanos = System.nanoTime();
       step.handout.awaitDelivery(call);

@@ -15,7 +15,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
@@ -65,7 +64,7 @@ final class Leasing {
   private static final int LARGE_URL_BYTES = 12 << 20;
 
   private static final int FRAMING_BYTES = 16;
-  private static final int MAX_NEEDS = 1 << 14;
+  private static final int MAX_REMEMBERED = 1 << 14;
 
   /** Where one crawl, or any if it is empty, takes its next URL from. */
   private record Source(Optional<String> crawl, int partition) {}
@@ -76,8 +75,10 @@ final class Leasing {
    */
   private final SequencedMap<Source, Integer> needs = new LinkedHashMap<>();
 
+  /** By crawl: the partition whose turn is next, the longest unused first. */
+  private final SequencedMap<Optional<String>, Integer> turns = new LinkedHashMap<>();
+
   private final SecureRandom tokens = new SecureRandom();
-  private final AtomicInteger turn = new AtomicInteger();
   private final Partitions partitions;
   private final LongSupplier nanoTime;
 
@@ -111,7 +112,7 @@ final class Leasing {
       int queues,
       BooleanSupplier stop,
       ObjLongConsumer<Url> crawler) {
-    List<Integer> candidates = candidates(wanted);
+    List<Integer> candidates = candidates(wanted, queues);
     Map<Integer, Integer> rooms = new HashMap<>();
     int spareBytes = LARGE_URL_BYTES;
     for (int partition : candidates) {
@@ -138,6 +139,7 @@ final class Leasing {
         }
         answer.urls().forEach(url -> crawler.accept(url, inTime.leaveByNanos));
         handout.queues += answer.queues();
+        handout.outOfRoom |= answer.outOfRoom();
         noteNeed(wanted, partition, answer);
         if (!answer.urls().isEmpty()) {
           rooms.remove(partition);
@@ -170,7 +172,7 @@ final class Leasing {
     Source source = new Source(wanted.crawl(), partition);
     if (answer.neededBytes() > 0) {
       needs.putLast(source, answer.neededBytes());
-      if (needs.size() > MAX_NEEDS) {
+      if (needs.size() > MAX_REMEMBERED) {
         needs.pollFirstEntry();
       }
     } else if (!answer.urls().isEmpty() || !answer.more()) {
@@ -204,6 +206,9 @@ final class Leasing {
 
     /** How many queues gave URLs. */
     int queues;
+
+    /** See {@link Leased#outOfRoom}. */
+    boolean outOfRoom;
 
     private Handout(long termMillis) {
       this.termMillis = termMillis;
@@ -283,14 +288,27 @@ final class Leasing {
         + FRAMING_BYTES;
   }
 
-  private List<Integer> candidates(Wanted wanted) {
+  private List<Integer> candidates(Wanted wanted, int queues) {
     if (wanted.key().isPresent()) {
       QueueName queue = new QueueName(wanted.crawl().orElseThrow(), wanted.key().get());
       return List.of(partitions.of(queue));
     }
     List<Integer> all = new ArrayList<>(IntStream.range(0, partitions.count()).boxed().toList());
-    Collections.rotate(all, turn.getAndIncrement());
+    Collections.rotate(all, -takeTurn(wanted.crawl(), queues, all.size()));
     return all;
+  }
+
+  /**
+   * The first partitions get the queues that do not divide evenly, so the next call begins after
+   * them. With one turn for all crawls, those that alternate could each keep to some partitions.
+   */
+  private synchronized int takeTurn(Optional<String> crawl, int queues, int count) {
+    int first = turns.getOrDefault(crawl, 0);
+    turns.putLast(crawl, (first + Math.max(1, queues % count)) % count);
+    if (turns.size() > MAX_REMEMBERED) {
+      turns.pollFirstEntry();
+    }
+    return first;
   }
 
   private InTime leaseInTime(
@@ -347,7 +365,8 @@ final class Leasing {
 
   /** A renewal does not look whether other queues have URLs to give. */
   private static Leased renewed(Leased before, Leased now) {
-    return new Leased(now.urls(), now.queues(), before.more() || now.more(), now.neededBytes());
+    return new Leased(
+        now.urls(), now.queues(), before.more() || now.more(), now.neededBytes(), now.outOfRoom());
   }
 
   /** Spares a call on a slow cluster the round trips in which it would find that out. */

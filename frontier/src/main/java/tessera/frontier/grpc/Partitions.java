@@ -69,7 +69,8 @@ final class Partitions {
           unanswered.add(partition);
         } else if (answer instanceof Answer.Full) {
           throw Status.RESOURCE_EXHAUSTED
-              .withDescription("partition " + partition + " can hold no more queues; delete some")
+              .withDescription(
+                  "partition " + partition + " can hold no more queues or crawls; delete some")
               .asRuntimeException();
         } else if (answer instanceof Answer.Expired) {
           throw Status.UNAVAILABLE

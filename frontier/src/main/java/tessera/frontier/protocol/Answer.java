@@ -35,8 +35,10 @@ public sealed interface Answer {
    *
    * @param neededBytes if there are none only because the next is too large, the {@link
    *     Command.Lease#roomBytes} that it takes; otherwise 0
+   * @param outOfRoom whether a queue was left waiting, because leases fill the partition's memory
    */
-  record Leased(List<Url> urls, int queues, boolean more, int neededBytes) implements Answer {}
+  record Leased(List<Url> urls, int queues, boolean more, int neededBytes, boolean outOfRoom)
+      implements Answer {}
 
   /**
    * Counts of URLs and queues.
@@ -72,7 +74,7 @@ public sealed interface Answer {
   /** The command was not run, because this round's answers are large enough. Send it again. */
   record Later() implements Answer {}
 
-  /** The command was not run, because the partition has no numbers left for its new queues. */
+  /** The command was not run, because the partition has no room for its new queues or crawls. */
   record Full() implements Answer {}
 
   /** The command was not run, because it could not be decoded. */

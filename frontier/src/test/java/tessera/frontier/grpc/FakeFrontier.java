@@ -29,7 +29,7 @@ import tessera.frontier.protocol.Envelope;
 /** The real job on tables in maps, with a clock that only tests move. Each call is one round. */
 final class FakeFrontier implements FrontierJob {
   private final Service<Envelope, Answer> service;
-  private final Kernel<Codec.Nothing> conversion;
+  private final List<Kernel<?>> kernels;
   private final int partitions;
   private final Map<String, ObjectTable<?, ?>> declared = new HashMap<>();
   private final Map<String, FakeTable<?, ?>> tables = new HashMap<>();
@@ -42,6 +42,7 @@ final class FakeFrontier implements FrontierJob {
 
   volatile Optional<String> whyFull = Optional.empty();
   volatile long replyRoomBytes = Long.MAX_VALUE;
+  volatile long stateRoomBytes = Long.MAX_VALUE;
   private long round;
 
   @SuppressWarnings("unchecked")
@@ -50,7 +51,7 @@ final class FakeFrontier implements FrontierJob {
     Declarations job = Declarations.of(new Frontier(), new Arguments(List.of("--port=1"), "/"));
     job.allTables().forEach(table -> declared.put(table.name(), (ObjectTable<?, ?>) table));
     service = (Service<Envelope, Answer>) job.allServices().getFirst();
-    conversion = (Kernel<Codec.Nothing>) job.allKernels().getFirst();
+    kernels = job.allKernels();
   }
 
   long nanoTime() {
@@ -68,9 +69,16 @@ final class FakeFrontier implements FrontierJob {
 
   /** Converts the stored queues, with a recovery before each pass, and returns how many ran. */
   synchronized int upgrade() {
+    return upgrade(this::recover);
+  }
+
+  @SuppressWarnings("unchecked")
+  synchronized int upgrade(Runnable beforeEachPass) {
     int passes = 0;
+    aggregate = 0;
     do {
-      recover();
+      beforeEachPass.run();
+      var conversion = (Kernel<Codec.Nothing>) kernels.get(aggregate >= 1L << 32 ? 1 : 0);
       aggregate = 0;
       for (int index = 0; index < partitions; index++) {
         conversion.body().run(partition(index), Codec.Nothing.NOTHING);
@@ -127,6 +135,7 @@ final class FakeFrontier implements FrontierJob {
                   case "round" -> round;
                   case "whyFull" -> whyFull;
                   case "replyRoomBytes" -> replyRoomBytes;
+                  case "stateRoomBytes" -> stateRoomBytes;
                   case "update" -> aggregate += (long) arguments[1];
                   case "of" -> view((ObjectTable<?, ?>) arguments[0], index);
                   case "get" ->

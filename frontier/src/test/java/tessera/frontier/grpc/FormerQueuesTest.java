@@ -6,11 +6,13 @@ import static tessera.frontier.grpc.Stubs.discovered;
 import crawlercommons.urlfrontier.Urlfrontier.QueueWithinCrawlParams;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import tessera.api.Codec;
 import tessera.frontier.protocol.QueueName;
 
@@ -41,8 +43,15 @@ class FormerQueuesTest {
 
   /** Format 10 had converted the spellings of hosts already. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void everyStateOfAQueueAndItsUrlsIsKept(boolean isFormat10) throws Exception {
+  @CsvSource({
+    "false, 1000000, true",
+    "true, 1000000, true",
+    "false, 512, true",
+    "true, 512, true",
+    "true, 512, false"
+  })
+  void everyStateOfAQueueAndItsUrlsIsKept(boolean isFormat10, long roomBytes, boolean recovers)
+      throws Exception {
     long tomorrow = Dates.today() + 86_400;
     if (isFormat10) {
       store("conversion", 0, 0, new Progress(Integer.MAX_VALUE, 0, 0, 0));
@@ -75,8 +84,12 @@ class FormerQueuesTest {
         0,
         new SavedQueue(name("c.example"), 1, blocked, 0, 1, 0, -1, tomorrow, false, false));
 
-    frontier.upgrade();
-    frontier.recover();
+    frontier.stateRoomBytes = roomBytes;
+    frontier.upgrade(recovers ? frontier::recover : () -> {});
+    frontier.stateRoomBytes = Long.MAX_VALUE;
+    if (recovers) {
+      frontier.recover();
+    }
 
     assertThat(List.of("queues", "limits")).allMatch(table -> frontier.entries(table) == 0);
     assertThat(stubs.get()).containsExactly("http://b.example/0", "http://b.example/1");
@@ -93,6 +106,28 @@ class FormerQueuesTest {
     assertThat(List.of(stats.getSize(), stats.getNumberOfQueues(), (long) stats.getInProcess()))
         .containsExactly(28L, 9L, 12L);
     assertThat(frontier.entries("urls")).isEqualTo(29);
+  }
+
+  @Test
+  void noPassMovesMoreQueuesThanItsRoomHolds() {
+    int hosts = 2000;
+    for (int host = 0; host < hosts; host++) {
+      int[] slots = {url(host, "h" + host, "/", 9)};
+      store(
+          "queues",
+          host,
+          0,
+          new SavedQueue(name("h" + host), 1, slots, 1, 0, 0, -1, 0, false, false));
+    }
+    frontier.stateRoomBytes = 100 << 10;
+    List<Long> left = new ArrayList<>();
+
+    frontier.upgrade(() -> left.add((long) hosts - frontier.entries("named queues")));
+
+    assertThat(IntStream.range(1, left.size()).mapToLong(at -> left.get(at - 1) - left.get(at)))
+        .allMatch(moved -> moved < 100);
+    frontier.stateRoomBytes = Long.MAX_VALUE;
+    assertThat(stubs.get()).hasSize(hosts);
   }
 
   /** Stores a URL, and returns its slot. The date is negative if it was never completed. */

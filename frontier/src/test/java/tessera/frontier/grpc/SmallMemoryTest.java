@@ -1,8 +1,10 @@
 package tessera.frontier.grpc;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.frontier.grpc.Stubs.discovered;
 
+import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
 import crawlercommons.urlfrontier.Urlfrontier.StringList;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tessera.frontier.protocol.Answer;
@@ -45,6 +48,49 @@ class SmallMemoryTest {
 
     assertThat(leased).containsExactlyInAnyOrderElementsOf(urls);
     assertThat(mostAnsweredBytes.get()).isLessThan((long) (mostRooms * ROOM_BYTES));
+  }
+
+  @Test
+  void leasesStopAtTheirRoomAndGoOnAsTheyAreCompleted() throws Exception {
+    frontier.stateRoomBytes = 16 << 10;
+    List<String> urls = IntStream.range(0, 2000).mapToObj(i -> "http://host" + i + "/").toList();
+    List<String> leased = new ArrayList<>();
+    try (Stubs stubs = new Stubs(frontier)) {
+      stubs.put(urls.stream().map(Stubs::discovered).toArray(URLItem[]::new));
+      List<String> some = stubs.get();
+      assertThatThrownBy(stubs::get).hasMessageContainingAll("RESOURCE_EXHAUSTED", "leases fill");
+      for (; !some.isEmpty(); some = stubs.get()) {
+        assertThat(some).hasSizeLessThan(32 * 16);
+        leased.addAll(some);
+        stubs.put(some.stream().map(url -> Stubs.known(url, 0)).toArray(URLItem[]::new));
+      }
+    }
+
+    assertThat(leased).containsExactlyInAnyOrderElementsOf(urls);
+  }
+
+  @Test
+  void newCrawlsAreRefusedAtTheirRoomAndTheOthersGoOn() throws Exception {
+    frontier.stateRoomBytes = 16 << 10;
+    try (Stubs stubs = new Stubs(frontier)) {
+      stubs.put(
+          IntStream.range(0, 500)
+              .mapToObj(i -> discovered("http://host" + i + "/"))
+              .toArray(URLItem[]::new));
+      URLInfo.Builder url = URLInfo.newBuilder().setUrl("http://a/");
+      List<AckMessage> acks =
+          stubs.put(
+              IntStream.range(0, 1000)
+                  .mapToObj(i -> discovered(url.setCrawlID("crawl" + i).build()))
+                  .toArray(URLItem[]::new));
+
+      long stored = acks.stream().filter(ack -> ack.getStatus() == AckMessage.Status.OK).count();
+      assertThat(stored).isBetween(1L, 32L * 4);
+      assertThat(frontier.entries("urls")).isEqualTo(500 + stored);
+      assertThat(stubs.put(discovered("http://b/")).getFirst().getStatus())
+          .isEqualTo(AckMessage.Status.OK);
+      assertThat(stubs.get()).isNotEmpty();
+    }
   }
 
   private List<Answer> measuredRound(List<Envelope> envelopes) {

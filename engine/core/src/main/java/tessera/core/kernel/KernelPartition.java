@@ -72,6 +72,11 @@ record KernelPartition(
   }
 
   @Override
+  public long stateRoomBytes() {
+    return runner.stateRoomBytes;
+  }
+
+  @Override
   public int count() {
     return runner.placement.partitions();
   }

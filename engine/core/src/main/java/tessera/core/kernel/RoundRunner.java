@@ -53,6 +53,7 @@ import tessera.protocol.Shortage;
 public final class RoundRunner {
   final Declarations job;
   final Placement placement;
+  final long stateRoomBytes;
 
   /** Those that this worker owns, ascending. */
   final int[] partitions;
@@ -123,6 +124,7 @@ public final class RoundRunner {
     this.job = job;
     this.loaded = loaded;
     this.placement = placement;
+    stateRoomBytes = placement.stateRoomBytes(worker);
     this.parts = parts;
     this.published = published;
     partitions = placement.partitionsOf(worker);
