@@ -27,6 +27,9 @@ final class LeaseBatch {
   /** After a recovery, or if the date has gone back, many queues may be filed too early. */
   private static final int MAX_REFILED = 4096;
 
+  /** A queue may have any number of URLs that were completed without a lease. */
+  private static final int MAX_PASSED = 1 << 14;
+
   private final RoundWrites round;
   private final Queues queues;
   private final QueueScheduler queueScheduler;
@@ -39,6 +42,7 @@ final class LeaseBatch {
   private long roomBytes;
   private int servedQueues;
   private int refiledQueues;
+  private int passesLeft = MAX_PASSED;
 
   /** The size of the URL that did not fit, once one has not. */
   private int leftOutBytes;
@@ -85,7 +89,7 @@ final class LeaseBatch {
       more = takeInTurns();
     }
     return new Answer.Leased(
-        urls, servedQueues, more, urls.isEmpty() ? leftOutBytes : 0, outOfRoom);
+        urls, servedQueues, more || passesLeft == 0, urls.isEmpty() ? leftOutBytes : 0, outOfRoom);
   }
 
   /**
@@ -186,8 +190,10 @@ final class LeaseBatch {
     int taken = 0;
     for (; queue.leased < wanted.perQueue() && !queue.isAtLimit(); taken++) {
       outOfRoom = leases.bytes() >= round.stateRoomBytes() - round.crawlRoomBytes();
+      int cursor = queue.cursor();
       Optional<Queue.Next> next =
-          outOfRoom ? Optional.empty() : queue.next(round, asked.today(), order);
+          outOfRoom ? Optional.empty() : queue.next(round, asked.today(), order, passesLeft);
+      passesLeft -= queue.cursor() - cursor;
       if (next.isEmpty() || !include(next.get().url())) {
         break;
       }
@@ -220,6 +226,6 @@ final class LeaseBatch {
   }
 
   private boolean full() {
-    return leftOutBytes > 0 || outOfRoom;
+    return leftOutBytes > 0 || outOfRoom || passesLeft == 0;
   }
 }

@@ -362,14 +362,20 @@ final class Queue {
     return before - members.count();
   }
 
-  /** The URL to lease next. Fresh and due ones take turns, so that neither kind starves. */
-  Optional<Next> next(RoundWrites round, long today, RankOrder order) {
+  /**
+   * The URL to lease next. Fresh and due ones take turns, so that neither kind starves.
+   *
+   * @param mostPassed it gives up once its cursor has passed so many that are no longer fresh
+   */
+  Optional<Next> next(RoundWrites round, long today, RankOrder order, int mostPassed) {
     OptionalInt due =
         fresh > 0 && freshGoesFirst ? OptionalInt.empty() : scheduled.firstDue(round, today);
     if (due.isPresent()) {
       return Optional.of(new Next(due.getAsInt(), stored(round, due.getAsInt()).in(name), false));
     }
-    for (int passed = 0, readTo = cursor + 1; fresh > 0; cursor++, passed++) {
+    for (int passed = 0, readTo = cursor + 1;
+        fresh > 0 && passed < mostPassed;
+        cursor++, passed++) {
       if (cursor == readTo) {
         readTo += Math.min(Math.min(2 * passed, MAX_READ_AHEAD), members.count() - cursor);
         round.urls().prefetch(keysOf(round, List.of(new Stretch(this, cursor, readTo))).stream());

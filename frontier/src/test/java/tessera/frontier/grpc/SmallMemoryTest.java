@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static tessera.frontier.grpc.Stubs.discovered;
 
 import crawlercommons.urlfrontier.Urlfrontier.AckMessage;
+import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.StringList;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
@@ -15,6 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.frontier.protocol.Answer;
 import tessera.frontier.protocol.Envelope;
 
@@ -91,6 +93,33 @@ class SmallMemoryTest {
           .isEqualTo(AckMessage.Status.OK);
       assertThat(stubs.get()).isNotEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "a"})
+  void noRoundPassesOverAllThatWasCompletedWithoutALease(String key) throws Exception {
+    List<String> urls = IntStream.range(0, 60_000).mapToObj(i -> "http://a/" + i).toList();
+    LongAccumulator mostReads = new LongAccumulator(Math::max, 0);
+    FrontierJob counting =
+        envelopes -> {
+          long before = frontier.reads;
+          List<Answer> answers = frontier.call(envelopes);
+          mostReads.accumulate(frontier.reads - before);
+          return answers;
+        };
+    try (Stubs stubs = new Stubs(counting)) {
+      for (int from = 0; from < urls.size(); from += 2000) {
+        List<String> some = urls.subList(from, from + 2000);
+        stubs.put(some.stream().map(Stubs::discovered).toArray(URLItem[]::new));
+        stubs.put(discovered("http://a/" + (from + 2000)));
+        stubs.put(some.stream().map(url -> Stubs.known(url, 0)).toArray(URLItem[]::new));
+      }
+      mostReads.reset();
+
+      assertThat(stubs.get(GetParams.newBuilder().setKey(key))).containsExactly("http://a/60000");
+    }
+
+    assertThat(mostReads.get()).isLessThan(urls.size() / 2);
   }
 
   private List<Answer> measuredRound(List<Envelope> envelopes) {

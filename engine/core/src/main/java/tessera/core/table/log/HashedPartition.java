@@ -176,7 +176,7 @@ public final class HashedPartition extends LogPartition implements NumberPartiti
     } else if (changedRun != null) {
       LogRecord.Visitor decoding = decodingFor(visitor);
       for (RunCursor records = new RunCursor(changedRun); records.next(); ) {
-        if (!LogRecord.isTombstone(records.bytes, records.at)) {
+        if (LogRecord.isChangedValue(records.bytes, records.at)) {
           decoding.visit(records.bytes, records.at);
         }
       }

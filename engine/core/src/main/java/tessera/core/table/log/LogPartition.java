@@ -307,7 +307,7 @@ abstract sealed class LogPartition implements TablePartition
     entries += committer.growth();
     if (run != null) {
       runs.finish(run, /* hasAll= */ committer.puts() == entries);
-      changedRun = valueLongs == 1 ? runs.newest() : null;
+      changedRun = valueLongs == 1 ? runs.withNewestAsChanges(entries) : null;
     }
     return withinBound;
   }

@@ -28,6 +28,9 @@ final class LogRecord {
    */
   static final int TOMBSTONE = 8;
 
+  /** Another such bit, in the run that has a round's changes: this entry is not among them. */
+  static final int UNCHANGED = 16;
+
   static final int MAX_HEADER_BYTES = 9;
 
   /** Takes a record, which is valid until it returns. */
@@ -66,6 +69,11 @@ final class LogRecord {
 
   static boolean isTombstone(byte[] slab, int at) {
     return (slab[at] & TOMBSTONE) != 0;
+  }
+
+  /** For a record in the run that has a round's changes. */
+  static boolean isChangedValue(byte[] slab, int at) {
+    return (slab[at] & (TOMBSTONE | UNCHANGED)) == 0;
   }
 
   /** Appends a whole record. */

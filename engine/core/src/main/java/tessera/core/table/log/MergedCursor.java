@@ -33,6 +33,11 @@ final class MergedCursor extends RecordCursor {
     return newKey;
   }
 
+  /** Which cursor the present record is from. */
+  int source() {
+    return heap[0];
+  }
+
   /** Moves to the first record of the next key. */
   boolean nextKey() {
     while (next()) {

@@ -51,6 +51,11 @@ final class RunWriter {
     LogRecord.write(unwritten, state, key, keyAt, keyLength, value, at, length);
   }
 
+  /** Sets {@link LogRecord#UNCHANGED} in the record that was just added. */
+  void markUnchanged() {
+    unwritten.array()[lastRecordAt] |= LogRecord.UNCHANGED;
+  }
+
   private void begin(byte[] key, int at, int length) {
     var _ = endsPieceBefore(key, at, length);
     if (filtered) {

@@ -268,10 +268,29 @@ final class Runs {
       if (growing.isEmpty()) {
         creditBytes = 0;
       } else {
-        mergePiece(growing.getLast());
+        mergePiece(growing.getLast(), /* marksOlder= */ false);
         measure();
       }
     }
+  }
+
+  /**
+   * The run that has the records of the newest as its {@linkplain LogRecord#isChangedValue changed
+   * values}. Other merges must spare that, so if a merge of all is due and paid for, it is made
+   * now. Otherwise a table whose values change in every round would be saved three times over.
+   */
+  Run withNewestAsChanges(long entries) {
+    if (complete.size() > 1
+        && isDueForFullMerge(entries)
+        && !readsInPlace()
+        && bytesOf(complete) <= Math.min(creditBytes, memory.mergeableBytes())) {
+      beginMergeOf(complete);
+      while (!growing.isEmpty()) {
+        mergePiece(growing.getLast(), /* marksOlder= */ true);
+      }
+      measure();
+    }
+    return newest();
   }
 
   /**
@@ -289,13 +308,14 @@ final class Runs {
       }
     }
     if (end - first >= 2) {
-      growing.add(
-          new Run(
-              memory,
-              RunFiles.Kind.MERGED,
-              complete.get(first).firstAge,
-              complete.get(end - 1).lastAge));
+      beginMergeOf(complete.subList(first, end));
     }
+  }
+
+  private void beginMergeOf(List<Run> inputs) {
+    growing.add(
+        new Run(
+            memory, RunFiles.Kind.MERGED, inputs.getFirst().firstAge, inputs.getLast().lastAge));
   }
 
   private boolean isDueForFullMerge(long entries) {
@@ -337,7 +357,7 @@ final class Runs {
     return first;
   }
 
-  private void mergePiece(Run merged) {
+  private void mergePiece(Run merged, boolean marksOlder) {
     List<Run> inputs = inputsOf(merged);
     boolean isOldest = inputs.getFirst().equals(complete.getFirst());
     List<RunCursor> cursors = cursorsOf(inputs.reversed());
@@ -349,6 +369,9 @@ final class Runs {
           return;
         }
         writer.add(records.bytes, records.at);
+        if (marksOlder && records.source() > 0) {
+          writer.markUnchanged();
+        }
       }
       creditBytes -= LogRecord.size(records.bytes, records.at);
     }

@@ -20,10 +20,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -440,6 +442,25 @@ class SpillTest {
       saved.save(List.of(), /* undoable= */ false);
     }
     assertThat(saved.chain.bytes()).isLessThan(4L * 10_000 * LogRecord.sizeFor(8, 8));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"60", "90"})
+  void valuesThatChangeInEveryRoundAreSavedOnce(int percent) {
+    int keys = 50_000;
+    Saved saved = new Saved(memory -> new Numbers(1, Lifetime.JOB, memory), limitedTo(256 << 10));
+    fill(saved.subject, 0, keys);
+    Random random = new Random(percent);
+    for (int round = 0; round < 6; round++) {
+      List<Long> written =
+          LongStream.range(0, keys).filter(_ -> random.nextInt(100) < percent).boxed().toList();
+      written.forEach(key -> saved.subject.write(WriteBuffer.UPDATE, key.intValue(), 1));
+      saved.subject.partition().commit();
+      saved.save(List.of(), /* undoable= */ false);
+
+      assertThat(saved.subject.changes().keySet().equals(Set.copyOf(written))).isTrue();
+      assertThat(saved.chain.bytes()).isLessThan(keys * 5L / 4 * LogRecord.sizeFor(8, 8));
+    }
   }
 
   @Test
