@@ -52,14 +52,14 @@ final class Admissions {
   /**
    * Who wants a job admitted.
    *
-   * @param awaitsRecords whether the job is accepted only once the cluster's store has its record
+   * @param need what the job must have of the cluster's store before it is accepted
    * @param request is made anew for each driver
    * @param objection says why a job that has passed its checks is refused all the same
    * @param onAdmitted must record the job with the changes that come with it
    */
   record Applicant(
       String owner,
-      boolean awaitsRecords,
+      Function<DriverMessage.Admitted, Optional<RecordGate.Need>> need,
       Supplier<DriverMessage.Admit> request,
       Function<DriverMessage.Admitted, Optional<String>> objection,
       BiConsumer<DriverMessage.Admitted, Term.Changes> onAdmitted,
@@ -198,8 +198,11 @@ final class Admissions {
               Wire.encode(DriverMessage.ToDriver.class, new DriverMessage.ClaimRecorded());
           claim = Optional.of(cleanup.listClaim(staging, () -> asker.send(answer)));
         }
-        case DriverMessage.Admitted job when applicant.awaitsRecords -> admitOnceStored(job);
-        case DriverMessage.Admitted job -> admit(job);
+        case DriverMessage.Admitted job ->
+            applicant
+                .need
+                .apply(job)
+                .ifPresentOrElse(need -> admitOnce(need, job), () -> admit(job));
         case DriverMessage.Failed(Failure failure) -> refuse(failure);
         case DriverMessage.ToLeader other ->
             throw new IllegalStateException("not in an admission: " + other);
@@ -207,7 +210,7 @@ final class Admissions {
     }
 
     /** A job that has been recorded runs, and can no longer be refused. */
-    private void admitOnceStored(DriverMessage.Admitted job) {
+    private void admitOnce(RecordGate.Need need, DriverMessage.Admitted job) {
       ProcessPool.Lease checker = driver;
       BooleanSupplier waits = () -> equals(open.get(spec.name())) && checker.equals(driver);
       waitingFor = "waiting for the store to have the cluster's records";
@@ -221,7 +224,7 @@ final class Admissions {
           };
       environment.scheduler().schedule(STORE_PATIENCE, giveUp);
       term.await(
-          RecordGate.Need.STORED,
+          need,
           () -> {
             if (waits.getAsBoolean()) {
               admit(job);

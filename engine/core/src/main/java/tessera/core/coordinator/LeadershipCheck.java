@@ -87,6 +87,7 @@ final class LeadershipCheck {
       case Request.ReadSegment _, Request.ReadTableFiles _, Request.LocateShard _ -> false;
       case Request.ReadKept _ -> false;
       case Request.Call _, Request.OfTables _, Request.OfKept _, Request.BackUp _ -> true;
+      case Request.CheckResult _ -> true;
       default -> false;
     };
   }

@@ -30,6 +30,7 @@ import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
 import tessera.core.spi.Environment;
+import tessera.core.spi.RecordGate.Need;
 import tessera.core.store.Store;
 import tessera.core.task.Scope;
 import tessera.core.upgrade.EarlierInput;
@@ -412,7 +413,7 @@ final class Submissions {
         spec,
         new Admissions.Applicant(
             who.name(),
-            awaitsRecords(spec),
+            this::needOf,
             () -> DriverMessage.Admit.dryRun(spec),
             job -> catalog.ownership.refusal(who, job.writes()),
             (_, _) -> {
@@ -504,18 +505,25 @@ final class Submissions {
         spec,
         new Admissions.Applicant(
             who.name(),
-            awaitsRecords(spec),
+            this::needOf,
             request,
             job -> catalog.ownership.refusal(who, job.writes()),
             record,
             refuse));
   }
 
-  /** A job is resumed during an outage, and one that has another store is accepted. */
-  private boolean awaitsRecords(JobSpec spec) {
-    return !spec.store().isEmpty()
-        && spec.store().equals(term.gate().store())
-        && !wasRecorded(spec);
+  /**
+   * A job is resumed during an outage, and one that has another store is accepted. But a cluster
+   * that may have been replaced must not give it an old version for the latest.
+   */
+  private Optional<Need> needOf(DriverMessage.Admitted job) {
+    JobSpec spec = job.job().spec();
+    if (wasRecorded(spec)) {
+      return Optional.empty();
+    }
+    return !spec.store().isEmpty() && spec.store().equals(term.gate().store())
+        ? Optional.of(Need.STORED)
+        : Optional.of(Need.OWNED).filter(_ -> !job.tables().isEmpty() || !job.kept().isEmpty());
   }
 
   /**

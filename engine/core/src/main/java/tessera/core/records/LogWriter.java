@@ -1,16 +1,26 @@
 package tessera.core.records;
 
 import java.io.IOException;
-import java.util.HashSet;
+import java.io.UncheckedIOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 import tessera.core.jar.JarDirectory;
+import tessera.core.spi.FileStore.Entry;
 import tessera.core.store.StoreLayout;
+import tessera.protocol.encoding.Bytes;
 
 /**
- * Writes one leader's snapshots, changes and jars. Its methods block, and one task calls them at a
- * time. A log ends at its first failure, since the file may yet appear.
+ * Writes one leader's snapshots, changes and jars, and reads them back. Its methods block, and one
+ * task calls them at a time. A log ends at its first failure, since the file may yet appear. A call
+ * that was given up may go on, but only with the log in which it began.
  */
 final class LogWriter {
   /** With the rule that changes never outgrow their snapshot by much, this bounds a log. */
@@ -18,66 +28,158 @@ final class LogWriter {
 
   private static final int SLACK_BYTES = 4 << 20;
 
+  /** Writes wait for an audit, and reads may cost money. So files take turns. */
+  private static final int FILES_PER_AUDIT = 32;
+
+  private static final int BYTES_PER_AUDIT_OF_REST = 4 << 20;
+
+  private enum Jar {
+    STORED,
+    DAMAGED
+  }
+
+  private final class Log {
+    final long number;
+    final String location;
+
+    /** What the store is known to have, by digest. */
+    final Map<String, Jar> jars;
+
+    /** By location: the audit from which a file that has been read is due again. */
+    final Map<String, Long> dueAudits = new HashMap<>();
+
+    long audits;
+    long parts;
+    long roomBytes;
+
+    Log(long number, Map<String, Jar> jars) {
+      this.number = number;
+      this.jars = new ConcurrentSkipListMap<>(jars);
+      location = RecordDirectory.logIn(directory, number);
+    }
+
+    long dueAudit(Entry file) {
+      return dueAudits.getOrDefault(file.location(), 0L);
+    }
+  }
+
   final RecordDirectory records;
   final String directory;
 
   private final JarDirectory ownJars;
-  private final Set<String> storedJars = new HashSet<>();
-  private long log;
-  private boolean hasSnapshot = true;
-  private long parts;
-  private long roomBytes;
+  private volatile Log latest;
 
   LogWriter(RecordDirectory records, String directory, JarDirectory ownJars) {
     this.records = records;
     this.directory = directory;
     this.ownJars = ownJars;
+    latest = new Log(0, Map.of());
   }
 
   boolean isFull() {
-    return parts >= MOST_PARTS || roomBytes <= 0;
+    return latest.parts >= MOST_PARTS || latest.roomBytes <= 0;
   }
 
-  /** A store that is put back keeps its owner, but nothing after a gap can be read. */
+  /**
+   * Whether every file is listed, and those whose turn it is pass their checksums. A store that is
+   * put back keeps its owner, and HDFS keeps the name of a file whose blocks are lost.
+   */
   boolean isWhole() throws IOException {
-    return records.countParts(RecordDirectory.logIn(directory, log)) == parts;
+    Log log = latest;
+    log.audits++;
+    int known = log.jars.size();
+    List<Entry> jars = listJars(log);
+    List<Entry> parts = records.partsOf(log.location);
+    if (parts.size() != log.parts || jars.size() != known) {
+      return false;
+    }
+    List<Entry> due =
+        Stream.concat(jars.stream(), parts.stream())
+            .filter(file -> log.dueAudit(file) <= log.audits)
+            .sorted(Comparator.comparingLong(log::dueAudit))
+            .limit(FILES_PER_AUDIT)
+            .toList();
+    for (Entry file : due) {
+      log.dueAudits.put(file.location(), log.audits + 1 + file.bytes() / BYTES_PER_AUDIT_OF_REST);
+    }
+    return !records.files().askEach(due, file -> isIntact(file, log)).contains(false);
+  }
+
+  /** Forgets the jars that the store has lost, and returns the others. */
+  private List<Entry> listJars(Log log) throws IOException {
+    if (log.jars.isEmpty()) {
+      return List.of();
+    }
+    List<Entry> files =
+        records.files().list(StoreLayout.parentOf(RecordDirectory.jarIn(directory, "any"))).stream()
+            .filter(file -> log.jars.containsKey(file.name()))
+            .toList();
+    log.jars.keySet().retainAll(files.stream().map(Entry::name).toList());
+    return files;
+  }
+
+  /** A file that cannot be read is as bad as a damaged one. */
+  private boolean isIntact(Entry file, Log log) {
+    String problem = "it fails its checksum";
+    try {
+      if (!log.jars.containsKey(file.name())) {
+        var _ = records.readPart(file);
+        return true;
+      }
+      byte[] jar = records.files().read(file.location(), 0, Math.toIntExact(file.bytes()));
+      if (Bytes.sha256(jar).equals(file.name())) {
+        log.jars.replace(file.name(), Jar.STORED);
+        return true;
+      }
+    } catch (IOException | UncheckedIOException e) {
+      problem = e.toString();
+    }
+    LoggerFactory.getLogger(LogWriter.class).warn("replacing {}: {}", file.location(), problem);
+    log.jars.replace(file.name(), Jar.DAMAGED);
+    return false;
   }
 
   /** Begins a log, and returns its number. The store may have lost anything meanwhile. */
   long writeSnapshot(long revision, RecordDirectory.Part all, Set<String> jars) throws IOException {
-    if (!hasSnapshot) {
-      records.files().delete(RecordDirectory.logIn(directory, log));
+    Log last = latest;
+    Log log = new Log(last.number + 1, last.jars);
+    latest = log;
+    if (last.number > 0 && last.parts == 0) {
+      records.files().delete(last.location);
     }
-    hasSnapshot = false;
-    String location = RecordDirectory.logIn(directory, ++log);
-    makeDirectory(location);
-    for (String digest : new TreeSet<>(storedJars)) {
-      if (records.files().describe(RecordDirectory.jarIn(directory, digest)).isEmpty()) {
-        storedJars.remove(digest);
-      }
-    }
-    addJars(jars);
-    roomBytes = SLACK_BYTES + (long) records.write(location, 0, revision, all);
-    hasSnapshot = true;
-    parts = 1;
-    return log;
+    makeDirectory(log.location);
+    var _ = listJars(log);
+    addJars(log, jars);
+    log.roomBytes = SLACK_BYTES + (long) records.write(log.location, 0, revision, all);
+    log.parts = 1;
+    return log.number;
   }
 
   void append(long revision, RecordDirectory.Part changes, Set<String> jars) throws IOException {
-    addJars(jars);
-    roomBytes -= records.write(RecordDirectory.logIn(directory, log), parts++, revision, changes);
+    Log log = latest;
+    addJars(log, jars);
+    log.roomBytes -= records.write(log.location, log.parts++, revision, changes);
   }
 
   /** Each leader has its own copies, so that a deposed one deletes none that is needed again. */
-  private void addJars(Set<String> needed) throws IOException {
+  private void addJars(Log log, Set<String> needed) throws IOException {
     for (String digest : new TreeSet<>(needed)) {
-      if (!storedJars.contains(digest)) {
-        for (byte[] jar : find(digest).stream().toList()) {
-          String location = RecordDirectory.jarIn(directory, digest);
-          makeDirectory(StoreLayout.parentOf(location));
-          records.writeFile(location, jar);
-          storedJars.add(digest);
+      String location = RecordDirectory.jarIn(directory, digest);
+      Jar known = log.jars.get(digest);
+      Optional<byte[]> jar =
+          switch (known) {
+            case null -> find(digest);
+            case DAMAGED -> ownJars.read(digest);
+            case STORED -> Optional.empty();
+          };
+      if (jar.isPresent()) {
+        makeDirectory(StoreLayout.parentOf(location));
+        // A jar that only failed one read must not be cut short by a write that fails.
+        records.writeFile(known == null ? location : location + ".new", jar.get());
+        if (known != null) {
+          records.files().move(Map.of(location + ".new", location));
         }
+        log.jars.put(digest, Jar.STORED);
       }
     }
   }
@@ -104,12 +206,13 @@ final class LogWriter {
 
   /** Deletes all other jars, and returns whether the store has every one of these. */
   boolean retainJars(Set<String> needed) throws IOException {
-    for (String digest : new TreeSet<>(storedJars)) {
+    Log log = latest;
+    for (String digest : List.copyOf(log.jars.keySet())) {
       if (!needed.contains(digest)) {
-        storedJars.remove(digest);
+        log.jars.remove(digest);
         records.files().delete(RecordDirectory.jarIn(directory, digest));
       }
     }
-    return storedJars.containsAll(needed);
+    return needed.stream().allMatch(digest -> log.jars.get(digest) == Jar.STORED);
   }
 }

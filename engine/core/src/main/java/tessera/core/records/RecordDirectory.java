@@ -191,10 +191,6 @@ public record RecordDirectory(FileStore files, String store, String name) {
     return Optional.empty();
   }
 
-  int countParts(String log) throws IOException {
-    return partsOf(log).size();
-  }
-
   /** Returns the file's size. It gets its name once it is whole, so a short one is damaged. */
   int write(String log, long index, long revision, Part part) throws IOException {
     byte[] content =
@@ -266,7 +262,7 @@ public record RecordDirectory(FileStore files, String store, String name) {
     return Optional.empty();
   }
 
-  private Part readPart(FileStore.Entry file) throws IOException {
+  Part readPart(FileStore.Entry file) throws IOException {
     String damaged =
         " is damaged; put it back, or delete it and the later files beside it to give up what they recorded";
     VersionedFile content =
@@ -325,7 +321,7 @@ public record RecordDirectory(FileStore files, String store, String name) {
     return list(location(), String.join("-", NUMBER, NUMBER, NUMBER, NUMBER));
   }
 
-  private List<FileStore.Entry> partsOf(String log) throws IOException {
+  List<FileStore.Entry> partsOf(String log) throws IOException {
     return list(log, NUMBER + "-" + NUMBER);
   }
 

@@ -1,6 +1,7 @@
 package tessera.core.records;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -11,7 +12,8 @@ import tessera.core.task.Ticks;
 
 /**
  * Requests to a store, one at a time, and whether they show it to be away: they have failed or gone
- * unanswered for two seconds. Runs on the event loop.
+ * unanswered for two seconds. One that never ends is given up, and counts as failed. Runs on the
+ * event loop.
  */
 final class StoreRequests {
   private static final Logger LOG = LoggerFactory.getLogger(StoreRequests.class);
@@ -19,6 +21,11 @@ final class StoreRequests {
 
   /** A new process first has to load the store's libraries. */
   private static final int STARTING_TICKS = 10 * Ticks.PER_SECOND;
+
+  /**
+   * Doubles with each request that is given up, so that a large one on a slow store gets through.
+   */
+  private static final Duration FIRST_LIMIT = Duration.ofSeconds(60);
 
   /** What a task does. */
   @FunctionalInterface
@@ -31,6 +38,11 @@ final class StoreRequests {
   private final Runnable changed;
   private Optional<String> failure = Optional.empty();
   private boolean busy;
+
+  /** Counts the requests that have ended, so that each does so once. */
+  private long ended;
+
+  private Duration limit = FIRST_LIMIT;
 
   /** When the first request began that has not been followed by a success. */
   private long sinceTick;
@@ -69,6 +81,7 @@ final class StoreRequests {
     Consumer<T> succeeded =
         result -> {
           failure = Optional.empty();
+          limit = FIRST_LIMIT;
           done.accept(result);
         };
     prepare(name, work, succeeded, failed);
@@ -78,27 +91,40 @@ final class StoreRequests {
   <T> void prepare(String name, Work<T> work, Consumer<T> done, Runnable failed) {
     busy = true;
     sinceTick = hasFailed() ? sinceTick : ticks.getAsLong();
-    scope.start(
+    long request = ended;
+    scope.startWithin(
+        limit,
         name,
         () -> {
           try {
             T result = work.run();
-            scope.post(() -> end(() -> done.accept(result)));
-          } catch (IOException | RuntimeException e) {
-            scope.post(() -> end(() -> fail(e, failed)));
+            scope.post(() -> end(request, () -> done.accept(result)));
+          } catch (IOException | RuntimeException | Error e) {
+            scope.post(() -> end(request, () -> fail(e.toString(), failed)));
           }
-        });
+        },
+        () -> end(request, () -> giveUp(failed)));
   }
 
-  private void fail(Exception cause, Runnable failed) {
+  private void giveUp(Runnable failed) {
+    String cause = "it did not answer in %d s".formatted(limit.toSeconds());
+    limit = limit.multipliedBy(2);
+    fail(cause, failed);
+  }
+
+  private void fail(String cause, Runnable failed) {
     if (!hasFailed()) {
-      LOG.warn("cannot keep the records in the store: {}", cause.toString());
+      LOG.warn("cannot keep the records in the store: {}", cause);
     }
-    failure = Optional.of(cause.toString());
+    failure = Optional.of(cause);
     failed.run();
   }
 
-  private void end(Runnable action) {
+  private void end(long request, Runnable action) {
+    if (request != ended) {
+      return;
+    }
+    ended++;
     busy = false;
     endedTick = ticks.getAsLong();
     action.run();

@@ -33,6 +33,7 @@ public final class Scope {
 
   private static final class Running {
     volatile Scheduler.@Nullable Task task;
+    volatile boolean hasEnded;
   }
 
   /** What a task throws goes to {@code onFailure}, on the event loop. */
@@ -52,7 +53,10 @@ public final class Scope {
 
   /** Starts a task, unless the scope has been aborted. */
   public void start(String name, Body body) {
-    Running started = new Running();
+    start(name, body, new Running());
+  }
+
+  private void start(String name, Body body, Running started) {
     synchronized (this) {
       if (aborted) {
         return;
@@ -60,6 +64,24 @@ public final class Scope {
       running.add(started);
     }
     started.task = scheduler.start(name, () -> run(started, body));
+  }
+
+  /**
+   * Starts a task, and gives it up if it has not ended in time: it is interrupted, and the action
+   * is posted. It may still go on, since not every call heeds an interrupt.
+   */
+  public void startWithin(Duration limit, String name, Body body, Runnable givenUp) {
+    Running started = new Running();
+    start(name, body, started);
+    scheduler.schedule(
+        limit,
+        () -> {
+          Scheduler.Task task = started.task;
+          if (task != null && !started.hasEnded) {
+            post(givenUp);
+            task.interrupt();
+          }
+        });
   }
 
   /** The same. When the task ends, even by throwing, it posts the action. */
@@ -208,6 +230,7 @@ public final class Scope {
     } catch (Throwable thrown) {
       fail(thrown);
     } finally {
+      started.hasEnded = true;
       boolean last;
       synchronized (this) {
         running.remove(started);

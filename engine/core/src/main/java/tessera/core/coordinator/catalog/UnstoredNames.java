@@ -32,6 +32,7 @@ public final class UnstoredNames {
   /** How many such changes each has. */
   private final Map<String, Integer> changesByName = new TreeMap<>();
 
+  private final Map<String, Long> storedByName = new TreeMap<>();
   private List<Waiter> waiters = new ArrayList<>();
 
   UnstoredNames(Term term) {
@@ -52,6 +53,20 @@ public final class UnstoredNames {
     }
   }
 
+  /** Adds to the write that publishes what a job has written. */
+  public void addResultOf(long job, Term.Changes changes) {
+    add(nameOfResult(job), changes);
+  }
+
+  public boolean containsResultOf(long job) {
+    return contains(nameOfResult(job));
+  }
+
+  /** No table or graph has a space in its name. */
+  private static String nameOfResult(long job) {
+    return "job " + job;
+  }
+
   private Term.Changes record(Term.Changes changes) {
     return changesByName.isEmpty()
         ? changes.delete(KEY)
@@ -63,6 +78,7 @@ public final class UnstoredNames {
         Need.STORED,
         () -> {
           changesByName.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1);
+          storedByName.computeIfPresent(name, (_, count) -> count + 1);
           term.write(record(new Term.Changes()));
           List<Waiter> all = waiters;
           waiters = new ArrayList<>();
@@ -72,6 +88,11 @@ public final class UnstoredNames {
 
   public boolean contains(String name) {
     return changesByName.containsKey(name);
+  }
+
+  /** A number that grows whenever the store gets a change of this name. */
+  public long storedChanges(String name) {
+    return storedByName.computeIfAbsent(name, _ -> 0L);
   }
 
   /** Runs the action once the store has what the name stands for, perhaps at once. */

@@ -212,10 +212,11 @@ final class Epoch {
         restoreEarly();
       }
       case DriverMessage.OpenTable open ->
-          tables.onceStored(
+          tables.open(
               open.name(),
+              open.latest(),
               barrier.scope,
-              () -> send(new DriverMessage.TableOpened(tables.open(open.name(), open.latest()))));
+              table -> send(new DriverMessage.TableOpened(table)));
       case DriverMessage.OpenKept(var need) ->
           tables.onceStored(
               need.name(),

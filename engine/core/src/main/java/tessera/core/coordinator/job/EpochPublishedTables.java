@@ -5,9 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import tessera.core.coordinator.catalog.Catalog;
@@ -17,6 +15,7 @@ import tessera.core.kernel.kept.KeepStep;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.published.WriteStep;
+import tessera.core.spi.RecordGate.Need;
 import tessera.core.step.KeptInput;
 import tessera.core.step.Steps;
 import tessera.core.store.Dataset;
@@ -40,7 +39,10 @@ final class EpochPublishedTables {
   private final Catalog catalog;
   private final Store store;
   private final JobMetadata metadata;
-  private final Set<String> followed = new TreeSet<>();
+
+  /** For each table that the job follows, its stored changes when it was opened. */
+  private final Map<String, Long> followed = new TreeMap<>();
+
   private final List<Dataset> staged = new ArrayList<>();
   private final List<Catalog.Staged> written = new ArrayList<>();
   private Optional<Writing> writing = Optional.empty();
@@ -79,18 +81,30 @@ final class EpochPublishedTables {
     }
   }
 
+  /** A cluster that may have been replaced does not know which version is the latest. */
+  void open(String name, boolean latest, Scope scope, Consumer<Steps.OpenedTable> opened) {
+    Runnable open = () -> onceStored(name, scope, () -> opened.accept(pin(name, latest)));
+    if (pins().containsKey(JobMetadata.Pins.keyOf(name, latest))) {
+      open.run();
+    } else {
+      metadata.term.await(Need.OWNED, () -> scope.post(open));
+    }
+  }
+
   /**
    * Pins the version that the job is to read, so that it is kept. Nothing waits for that write,
    * because it comes before any write that could depend on it, and before any that could remove the
    * version.
    */
-  Steps.OpenedTable open(String name, boolean latest) {
+  private Steps.OpenedTable pin(String name, boolean latest) {
     String key = JobMetadata.Pins.keyOf(name, latest);
     boolean pinned = pins().containsKey(key);
     // A batch job may replay rounds, or go on from their results, so its versions never move.
     if (latest && metadata.job().serves()) {
       // All inputs on one table get the version that the first of them got.
-      pinned = !followed.add(name) || isPinnedToLatest(name);
+      pinned =
+          followed.putIfAbsent(name, catalog.unstored.storedChanges(name)) != null
+              || isPinnedToLatest(name);
     } else if (!latest) {
       // It was mostly pinned at admission. A table that is required and missing is left open.
       pinned |= metadata.inputs.get().isPresent() || latestVersion(name) == 0;
@@ -110,13 +124,18 @@ final class EpochPublishedTables {
    * the driver must open them all again.
    */
   boolean closeFollowedIfOutdated() {
-    boolean outdated =
-        followed.stream().anyMatch(name -> !isPinnedToLatest(name))
-            && followed.stream().noneMatch(catalog.unstored::contains);
+    boolean outdated = followed.keySet().stream().anyMatch(this::isOutdated);
     if (outdated) {
       followed.clear();
     }
     return outdated;
+  }
+
+  /** Nobody has been told of a change that the store lacks, but anybody may know the others. */
+  private boolean isOutdated(String name) {
+    return !isPinnedToLatest(name)
+        && (!catalog.unstored.contains(name)
+            || followed.getOrDefault(name, 0L) != catalog.unstored.storedChanges(name));
   }
 
   private boolean isPinnedToLatest(String name) {

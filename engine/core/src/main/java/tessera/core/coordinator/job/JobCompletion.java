@@ -103,7 +103,12 @@ final class JobCompletion {
 
   /** What keeps the commit from going on, or empty. */
   String waitingFor() {
-    return waitingFor;
+    return awaitsStore() ? "waiting for the store to have the record of its result" : waitingFor;
+  }
+
+  /** Whether a cluster that started from the store would lack what the job has published. */
+  boolean awaitsStore() {
+    return catalog.unstored.containsResultOf(metadata.id);
   }
 
   /** False only once the metadata store is known to have its end. */
@@ -127,6 +132,7 @@ final class JobCompletion {
     Term.Changes changes = new Term.Changes();
     if (!written.isEmpty()) {
       changes.then(metadata.term.gate()::expose);
+      catalog.unstored.addResultOf(metadata.id, changes);
     }
     for (Catalog.Staged staged : written) {
       switch (staged) {

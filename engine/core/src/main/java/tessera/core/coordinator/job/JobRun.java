@@ -628,7 +628,9 @@ public final class JobRun implements Launcher.Listener {
   }
 
   private JobView view() {
-    return new JobView(this, epoch(), downtime, members, round(), waitingFor());
+    JobState shown =
+        state() == JobState.DONE && completion.awaitsStore() ? JobState.RUNNING : state();
+    return new JobView(this, shown, epoch(), downtime, members, round(), waitingFor());
   }
 
   private String waitingFor() {

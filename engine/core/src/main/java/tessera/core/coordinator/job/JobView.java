@@ -8,6 +8,7 @@ import tessera.core.metadata.Phases.Phase;
 import tessera.core.store.Manifest;
 import tessera.protocol.Event;
 import tessera.protocol.Failure;
+import tessera.protocol.JobState;
 import tessera.protocol.Status;
 
 /**
@@ -18,6 +19,7 @@ import tessera.protocol.Status;
  */
 record JobView(
     JobRun job,
+    JobState state,
     Optional<Epoch> epoch,
     Downtime downtime,
     EpochMembers members,
@@ -47,8 +49,8 @@ record JobView(
             .orElse(waitingFor),
         job.openStep(),
         epoch.map(each -> each.barrier.waitingFor()).orElse(List.of()),
-        job.isStopping() ? List.of() : job.metadata().events.counts(),
-        job.state().stopped() ? List.of() : job.metadata().events.usage.toFields());
+        job.isStopping() || state != job.state() ? List.of() : job.metadata().events.counts(),
+        state.stopped() ? List.of() : job.metadata().events.usage.toFields());
   }
 
   Status.Job summary() {
@@ -68,7 +70,7 @@ record JobView(
         metadata.spec().code(),
         metadata.submitter().name(),
         metadata.spec().priority(),
-        job.state(),
+        state,
         round,
         job.dataset().recorded().map(Manifest::round).orElse(0L),
         job.failure()
