@@ -51,13 +51,18 @@ final class Attach {
       serves = found.serves();
       return Optional.of(found.spec())
           .filter(job -> isSameJob(job, found.hasRelativePaths(), wanted))
-          .filter(job -> !found.serves() || hasSameSettings(job, wanted));
+          .filter(job -> !found.serves() || hasSameSettings(job, wantedAsServed(job)));
     } catch (RequestException e) {
       if (e.reason() == Reason.BAD_REQUEST) {
         return Optional.empty();
       }
       throw e;
     }
+  }
+
+  /** A restored job has recorded the partitions that it was once left to choose. */
+  private JobSpec wantedAsServed(JobSpec job) {
+    return wanted.partitions() == 0 ? wanted.withPartitions(job.partitions()) : wanted;
   }
 
   private JobSpec submit(JobSpec job, Unless unless, Optional<Long> replaced) {

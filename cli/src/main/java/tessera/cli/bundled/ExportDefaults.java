@@ -23,6 +23,6 @@ public final class ExportDefaults {
     }
     List<String> all =
         client.kept(graph.get()).columns().stream().map(KeptInfo.Piece::name).toList();
-    return all.isEmpty() ? job : job.plusInferred(List.of("--columns=" + String.join(",", all)));
+    return all.isEmpty() ? job : job.withInferred(List.of("--columns=" + String.join(",", all)));
   }
 }

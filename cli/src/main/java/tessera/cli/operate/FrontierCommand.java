@@ -94,7 +94,7 @@ public final class FrontierCommand {
             overwrite,
             files.list(location).stream().filter(it -> !it.name().startsWith("_")).toList());
         String replaced = OutputFiles.identify(files, location);
-        BackupClient backups = transfer.clientFor(staged, client);
+        BackupClient backups = transfer.clientFor(staged, client).withStore(client.defaultStore());
         try (Interruption _ = new Interruption(() -> interrupt(staged))) {
           BackupContents backup = backups.backUp(id, job, Request.BackUp.Kind.JOB);
           System.err.printf("Exporting %s, as the job %s.%n", backup.describe(), name);

@@ -164,16 +164,8 @@ public record JobSpec(
     return with(jar, arguments, partitions, volumes, store, inferred, cluster, other);
   }
 
-  public JobSpec plusInferred(List<String> more) {
-    return with(
-        jar,
-        arguments,
-        partitions,
-        volumes,
-        store,
-        Stream.concat(inferred.stream(), more.stream()).toList(),
-        cluster,
-        priority);
+  public JobSpec withInferred(List<String> others) {
+    return with(jar, arguments, partitions, volumes, store, others, cluster, priority);
   }
 
   /** Those that its declarations see. */

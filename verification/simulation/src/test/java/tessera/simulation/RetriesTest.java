@@ -63,6 +63,21 @@ class RetriesTest {
     assertThat(check(monday).outdated()).get().asString().contains("spam2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1 1\n", "a 1 1\nc 2 1\n", "a 1 1\nb 2 1\nc 2 1\nd 1 1\n"})
+  void jobThatFailedInItsLoadFindsTheSetsOfItsSeedsAnew(String firstSeeds) {
+    graphs.write("seeds", firstSeeds);
+    graphs.write("monday", "1 2\n".repeat(50_000) + "2 x\n");
+    Submission job = failAndMend("pagerank --input monday --seeds seeds --output retried");
+    graphs.write("seeds", "a 1 1\nb 2 1\nc 2 1\n");
+
+    job.resume();
+
+    graphs.requireDone(job);
+    assertThat(graphs.read("retried"))
+        .isEqualTo(graphs.outputOf("pagerank --input monday --seeds seeds"));
+  }
+
   @Test
   void failedJobsAreResumedInTheOrderOfTheirSubmission() {
     Submission first = graphs.start("breakable-" + LOAD + "links");

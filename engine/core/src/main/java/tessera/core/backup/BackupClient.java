@@ -232,7 +232,7 @@ public record BackupClient(
                 settings.checkpoints,
                 old.partitions(),
                 settings.memoryBytes.orElse(old.memoryBytes()))
-            .plusInferred(settings.arguments.isPresent() ? List.of() : old.inferred())
+            .withInferred(settings.arguments.isPresent() ? List.of() : old.inferred())
             .withPriority(old.priority())
             .withStore(store);
     boolean mustCompare =

@@ -67,14 +67,18 @@ public record BackupDirectory(FileStore files, String location) {
    */
   private boolean holdsMoreThanDataOf(long id) throws IOException {
     List<String> strays = strays(id);
-    return othersThan(id).stream().anyMatch(other -> !strays.contains(other));
+    return othersThan(id).stream()
+        .anyMatch(other -> !other.directory() || !strays.contains(locationOf(other)));
   }
 
-  private List<String> othersThan(long id) throws IOException {
+  private List<FileStore.Entry> othersThan(long id) throws IOException {
     return files.list(location).stream()
-        .map(entry -> location + "/" + entry.name())
-        .filter(other -> !other.equals(dataLocation(id)))
+        .filter(other -> !locationOf(other).equals(dataLocation(id)))
         .toList();
+  }
+
+  private String locationOf(FileStore.Entry entry) {
+    return location + "/" + entry.name();
   }
 
   /**
@@ -83,10 +87,12 @@ public record BackupDirectory(FileStore files, String location) {
    */
   private List<String> strays(long id) throws IOException {
     List<String> strays = new ArrayList<>();
-    for (String other : othersThan(id)) {
-      if (other.substring(location.length()).matches("/data-[0-9a-f]{1,16}")
-          && files.list(other).stream().allMatch(DatasetDirectory::isCheckpointFile)) {
-        strays.add(other);
+    for (FileStore.Entry other : othersThan(id)) {
+      // An object lists as an empty directory does.
+      if (other.directory()
+          && other.name().matches("data-[0-9a-f]{1,16}")
+          && files.list(locationOf(other)).stream().allMatch(DatasetDirectory::isCheckpointFile)) {
+        strays.add(locationOf(other));
       }
     }
     return strays;

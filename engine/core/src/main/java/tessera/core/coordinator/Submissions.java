@@ -25,6 +25,7 @@ import tessera.core.driver.DriverMessage;
 import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
+import tessera.core.metadata.Writes;
 import tessera.core.output.Claims;
 import tessera.core.output.OutputDirectory;
 import tessera.core.output.Publication;
@@ -371,9 +372,14 @@ final class Submissions {
                   job.isStopping() || job.state() == JobState.CANCELLED ? new Reply.Busy() : why);
       BiConsumer<DriverMessage.Admitted, Term.Changes> record =
           (again, changes) -> {
+            Writes writes = metadata.writes();
+            if (!again.job().spec().inferred().equals(submitted.spec().inferred())) {
+              metadata.schemas.set(again.schemas(), changes);
+              writes = again.writes().restarting(metadata);
+            }
             metadata.submitted.set(again.job(), changes);
             metadata.ending.clear(changes);
-            metadata.setWrites(metadata.writes().yielding(!replacesLater), changes);
+            metadata.setWrites(writes.yielding(!replacesLater), changes);
             metadata
                 .inputs
                 .get()

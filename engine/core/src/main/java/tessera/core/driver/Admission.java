@@ -67,7 +67,7 @@ public record Admission(Environment environment) {
     for (int attempt = 1; ; attempt++) {
       try {
         return request.resumed().isPresent()
-            ? new DriverMessage.Admitted(readmit(request, claims, leader), Writes.NONE)
+            ? readmit(request, claims, leader)
             : admitNew(request, claims, leader, attempt);
       } catch (IOException | UncheckedIOException e) {
         // The command that restores a job decides by itself when to give up.
@@ -94,21 +94,20 @@ public record Admission(Environment environment) {
         request
             .spec()
             .withVolumes(request.spec().volumes().expectedOf(environment.files().mounts(), inputs));
-    List<String> inferred;
+    JobSpec spec;
     try {
       checkFiles(located, given, arguments, request, leader);
-      inferred =
-          request.hasSaved()
-              ? List.of()
-              : arguments.infer(InputProvider.reader(environment.files()));
+      spec = withInferred(located, arguments, request);
     } catch (BadInputException | NoSuchFileException e) {
       if (!request.input().saved()) {
         InputVolumes.requireStillMounted(located.volumes(), inputs, environment.files());
       }
       throw e;
     }
-    JobSpec spec = located.plusInferred(inferred);
-    Declarations job = inferred.isEmpty() ? given : Declarations.of(spec, environment.jobs());
+    Declarations job =
+        spec.inferred().equals(located.inferred())
+            ? given
+            : Declarations.of(spec, environment.jobs());
     Schemas schemas =
         request
             .restored()
@@ -223,15 +222,17 @@ public record Admission(Environment environment) {
   }
 
   /** Checks that a failed job can go on with the files that it has staged, or has published. */
-  private JobMetadata.Submitted readmit(
+  private DriverMessage.Admitted readmit(
       DriverMessage.Admit request, Claims claims, LeaderProxy leader) throws IOException {
     DriverMessage.Resumed resumed = request.resumed().orElseThrow();
     JobMetadata.Submitted job = resumed.job();
     Optional<Publication> publication = resumed.publication();
     OutputDirectory output = new OutputDirectory(environment.files(), job.output(), job.staging());
+    JobSpec spec = job.spec();
     if (publication.isEmpty()) {
       Arguments arguments = argumentsOf(request);
-      checkFiles(job.spec(), declare(job.spec(), arguments), arguments, request, leader);
+      checkFiles(spec, declare(spec, arguments), arguments, request, leader);
+      spec = withInferred(spec, arguments, request);
     }
     awaitVolume(_ -> output.requireMounted(job.spec().volumes()), leader);
     if (publication.isPresent() ? output.isPending(publication.get()) : output.isClaimed()) {
@@ -243,7 +244,25 @@ public record Admission(Environment environment) {
     } else {
       requirePublished(job);
     }
-    return job;
+    if (spec.inferred().equals(job.spec().inferred())) {
+      return new DriverMessage.Admitted(job, Writes.NONE);
+    }
+    Declarations now = Declarations.of(spec, environment.jobs());
+    JobSpec changed = spec;
+    return new DriverMessage.Admitted(
+        job.mapSpec(_ -> changed),
+        Optional.empty(),
+        List.of(),
+        List.of(),
+        writesOf(now),
+        Schemas.of(now));
+  }
+
+  /** A job that has saved nothing reads its files anew, and they may have been made again. */
+  private JobSpec withInferred(JobSpec spec, Arguments arguments, DriverMessage.Admit request) {
+    return request.hasSaved()
+        ? spec
+        : arguments.infer(spec, InputProvider.reader(environment.files()));
   }
 
   private static void refuseLaterOutput(

@@ -28,6 +28,7 @@ import tessera.api.Records;
 import tessera.core.spi.FileStore;
 import tessera.internal.AddedOptions;
 import tessera.protocol.ArgumentRules;
+import tessera.protocol.JobSpec;
 
 /** A job's options, which remember what was asked of them so that the rest can be refused. */
 public final class Arguments implements Options, AddedOptions {
@@ -105,11 +106,8 @@ public final class Arguments implements Options, AddedOptions {
 
   @Override
   public List<String> inferredTexts(String name, Function<Records.Reader, List<String>> infer) {
-    List<String> given = optionalTexts(name);
-    if (given.isEmpty()) {
-      toInfer.put(name, infer);
-    }
-    return given;
+    toInfer.put(name, infer);
+    return optionalTexts(name);
   }
 
   /** Whether an option is given with just this value, and so is taken. Any other stays unused. */
@@ -122,16 +120,27 @@ public final class Arguments implements Options, AddedOptions {
 
   /** Whether the job has asked for an option that it was not given. */
   boolean lacks(String name) {
-    return known.contains(name)
-        && words.stream().noneMatch(word -> word.equals(name) || word.startsWith(name + "="));
+    return known.contains(name) && words.stream().noneMatch(word -> isOption(word, name));
   }
 
-  /** The further arguments that the job wanted to have found in its files. May block. */
-  public List<String> infer(Records.Reader reader) {
-    List<String> found = new ArrayList<>();
+  private static boolean isOption(String word, String name) {
+    return word.equals(name) || word.startsWith(name + "=");
+  }
+
+  /**
+   * The job that has these arguments, with what it wants to have found in its files as they are
+   * now, in place of what an earlier admission found. May block.
+   */
+  public JobSpec infer(JobSpec job, Records.Reader reader) {
+    List<String> found = new ArrayList<>(job.inferred());
     toInfer.forEach(
-        (name, infer) -> infer.apply(reader).forEach(value -> found.add(name + "=" + value)));
-    return found;
+        (name, infer) -> {
+          if (job.arguments().stream().noneMatch(word -> isOption(word, name))) {
+            found.removeIf(word -> isOption(word, name));
+            infer.apply(reader).forEach(value -> found.add(name + "=" + value));
+          }
+        });
+    return job.withInferred(found);
   }
 
   @Override

@@ -40,6 +40,7 @@ import tessera.core.step.Snapshot;
 import tessera.core.step.Step;
 import tessera.core.table.KeptTables;
 import tessera.core.table.KeyRanges;
+import tessera.core.table.NumberTable;
 import tessera.core.table.OwnedTable;
 import tessera.core.table.OwnedTables;
 import tessera.core.table.ShuffleMessages;
@@ -158,6 +159,23 @@ public final class RoundRunner {
     job.keeping().ifPresent(_ -> next.keeper().takeOver(keeper()));
     built.attached(input, fresh, next.tables, partitions);
     return next;
+  }
+
+  /**
+   * A kernel may have caught the failure of a local file or the refusal of a value, and gone on
+   * without it. What it wrote must then not count, here or in a later epoch.
+   */
+  void checkNothingWasCaught() {
+    kept.diskFailure()
+        .ifPresent(
+            thrown -> {
+              throw thrown;
+            });
+    for (OwnedTable<?> table : tables.all()) {
+      if (table instanceof NumberTable numbers) {
+        numbers.merger().checkNoneRefused();
+      }
+    }
   }
 
   /** Whether a table's segments are only held, until its input is attached. */

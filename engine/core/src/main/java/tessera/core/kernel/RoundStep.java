@@ -355,6 +355,7 @@ final class RoundStep implements Step {
     body.accept(new KernelPartition(runner, command, run, accumulators, lines::of, views));
     lines.finish(accumulators);
     run.checkHandedOver();
+    runner.checkNothingWasCaught();
     runner.threadContexts.get(thread.index()).endKernel();
     files.endWriting();
   }

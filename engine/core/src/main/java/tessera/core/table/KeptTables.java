@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import tessera.core.input.LocalFile;
 import tessera.core.input.LocalFiles;
 import tessera.core.table.log.TableMemory;
 import tessera.core.table.partition.TablePartition;
@@ -61,6 +62,11 @@ public final class KeptTables {
   /** Where partitions keep what does not fit in memory. */
   LocalFiles files() {
     return files.orElseThrow();
+  }
+
+  /** How one of the job's local files has failed, if any has. Its inputs have theirs there too. */
+  public Optional<LocalFile.DiskException> diskFailure() {
+    return files.flatMap(LocalFiles::failure);
   }
 
   TableMemory memory() {

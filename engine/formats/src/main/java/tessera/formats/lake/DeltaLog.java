@@ -328,6 +328,11 @@ public final class DeltaLog implements TableLog {
     }
 
     @Override
+    boolean isPlain(String column) {
+      return schema.fieldNames().contains(column) && !schema.get(column).getDataType().isNested();
+    }
+
+    @Override
     Optional<Predicate> compare(String column, Operator operator, Object value) {
       return Optional.of(column)
           .filter(schema.fieldNames()::contains)

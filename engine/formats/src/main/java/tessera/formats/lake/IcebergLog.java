@@ -375,6 +375,13 @@ public final class IcebergLog implements TableLog {
     }
 
     @Override
+    boolean isPlain(String column) {
+      return Optional.ofNullable(schema.asStruct().field(column))
+          .filter(field -> field.type().isPrimitiveType())
+          .isPresent();
+    }
+
+    @Override
     Optional<Expression> compare(String column, Operator operator, Object value) {
       return Optional.ofNullable(schema.asStruct().field(column))
           .<Object>map(

@@ -12,7 +12,7 @@ import tessera.formats.expressions.Values;
 
 /**
  * Translates what it can of a condition into a library's filter, which is true wherever the
- * condition is. The condition is still applied to every row that is read.
+ * condition keeps a row. The condition is still applied to every row that is read.
  */
 abstract class Pruning<T> {
   private static final Set<Operator> COMPARISONS =
@@ -31,12 +31,24 @@ abstract class Pruning<T> {
    */
   abstract Optional<T> compare(String column, Operator operator, Object value);
 
+  /** Whether the table has a column of this very name that holds one plain value. */
+  abstract boolean isPlain(String column);
+
+  /** A part between ANDs that names a list drops only its links, and the row's page stays. */
   final Optional<T> of(Expression condition) {
+    return condition
+        .conjuncts()
+        .filter(part -> part.columns().allMatch(this::isPlain))
+        .flatMap(part -> translate(part).stream())
+        .reduce((a, b) -> join(Operator.AND, a, b));
+  }
+
+  private Optional<T> translate(Expression condition) {
     if (!(condition
         instanceof Expression.Call(Operator operator, List<Expression> operands, int _))) {
       return Optional.empty();
     } else if (operator == Operator.AND || operator == Operator.OR) {
-      List<T> known = operands.stream().flatMap(each -> of(each).stream()).toList();
+      List<T> known = operands.stream().flatMap(each -> translate(each).stream()).toList();
       return known.stream()
           .reduce((a, b) -> join(operator, a, b))
           .filter(_ -> operator == Operator.AND || known.size() == 2);

@@ -1,0 +1,13 @@
+# A retry ranked the sets of seeds that the old file had
+
+Date: 2027-01-10. Status: fixed.
+
+**Found by** an independent check of the operator's tools, on 0.4.0. A PageRank failed in its load. Its files were made again, with a third set of seeds. The retry succeeded without that set, and had another set's ranks in its column.
+
+**Cause.** The sets' names are found in the file at admission, and become options. A resumed job that had saved nothing read its files anew, but kept those.
+
+**Fix.** Such a job finds them again, and its columns and the names that it writes are recorded anew if they differ.
+
+**Test.** `RetriesTest.jobThatFailedInItsLoadFindsTheSetsOfItsSeedsAnew`, and the case of this name.
+
+**Cost.** None. **Affected:** resumed jobs with `--max-bad-records` whose `--seeds` had gained a set.
