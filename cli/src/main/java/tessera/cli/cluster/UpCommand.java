@@ -69,14 +69,15 @@ final class UpCommand implements Action {
     Optional<Inheritance> inheritance = store.inheritanceFor(directory);
     Path home = DurableFiles.createDirectory(directory).toRealPath();
     try (FileChannel _ = LocalCluster.lock(home)) {
+      // All that can be refused comes before the store is changed, or its cluster is fenced.
+      ClusterSize size = size(home);
       ClusterDirectory opened = openOrCreate(home);
       if (!opened.zooKeeper().isEmpty()) {
         // Refused here, and not by each controller in turn.
         var _ = opened.zooKeeperSettings();
       }
-      ClusterDirectory cluster = store.applyTo(opened, inheritance);
-      ClusterSize size = size(home);
       size.write(home);
+      ClusterDirectory cluster = store.applyTo(opened, inheritance);
       LocalCluster local = new LocalCluster(home, cluster.controllers().size(), size, false);
       Status status = new ClusterStartup(local).complete(cluster);
       if (status.replaced().isPresent()) {
