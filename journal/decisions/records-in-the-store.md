@@ -1,6 +1,6 @@
 # The records are in the store too
 
-Date: 2027-01-10. Status: standing.
+Date: 2027-01-10. Status: standing. [One order](order-of-records.md) now decides which records count.
 
 **The problem.** A store had every acknowledged update, but only the controllers' records could read it. `yarn application -kill` deleted those. So did one failure of the master on a site that allows one attempt, which we then saw on a real YARN, and so did two lost disks while a third controller was down.
 [The reference](../../docs/reference/records.md) says what a user gets. The options were weighed by argument, and only the chosen ones were built.

@@ -29,6 +29,7 @@ public sealed interface Message {
    * more often.
    *
    * @param beat counts this process's heartbeats, so that copies and late ones can be told
+   * @param confirmed the latest that a {@link Directive} has named
    * @param disk the id of its state directory
    * @param machine equal for the nodes of one machine, whatever their addresses
    * @param graceMillis present once it has been given notice: it exits so long after that at most
@@ -43,6 +44,7 @@ public sealed interface Message {
       String stateDirectory,
       Processes processes,
       MetadataVersion seen,
+      MetadataVersion confirmed,
       long disk,
       List<JobProgress> jobs,
       List<ReplicaReport> replicaReports,
@@ -66,6 +68,7 @@ public sealed interface Message {
   /**
    * The leader's reply to a heartbeat: everything that the worker should run, keep and copy.
    *
+   * @param confirmed the last version of which the leader may have confirmed anything
    * @param horizon a job or a dataset whose id is below this and that is not listed has been
    *     forgotten
    * @param handOver how far a worker that is leaving has got
@@ -73,6 +76,7 @@ public sealed interface Message {
   record Directive(
       String leader,
       MetadataVersion version,
+      MetadataVersion confirmed,
       long horizon,
       int heartbeatTicks,
       HeartbeatRoute route,
@@ -206,7 +210,9 @@ public sealed interface Message {
    * @param author tells this term from one of the same number, in a store that was since erased or
    *     rolled back
    */
-  record MetadataVersion(long term, long revision, long author) {}
+  record MetadataVersion(long term, long revision, long author) {
+    public static final MetadataVersion NONE = new MetadataVersion(0, 0, 0);
+  }
 
   /**
    * What a worker must keep of one job.

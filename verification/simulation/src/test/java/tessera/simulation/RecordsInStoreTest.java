@@ -1,61 +1,30 @@
 package tessera.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tessera.api.Job;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
-import tessera.core.records.Inheritance;
 import tessera.protocol.JobSpec;
 import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.testkit.cluster.Cluster;
-import tessera.testkit.cluster.ClusterShape;
 import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
-import tessera.testkit.world.SimulatedProcess;
 import tessera.testkit.world.World;
 
 /** The copy of the controllers' records in a cluster's store. See also {@link LostClusterRun}. */
-class RecordsInStoreTest extends CountingCluster {
-  private static final String STORE = World.SHARED + "/store";
-  private static final String RECORDS = STORE + "/records";
-  private static final String IMPORTING = "records-importing";
-  private static final Job SERVING = ServingCluster::onGraph;
-
-  private static final Job PUBLISHER =
-      (tables, _) -> {
-        var output = tables.output();
-        var write = tables.kernel("write", it -> it.of(output).add(it.index()).add(1).endLine());
-        return controller -> controller.pass(write);
-      };
-
-  private final List<Reply> replies = new ArrayList<>();
-
-  @BeforeEach
-  void giveStore() {
-    cluster.setDefaultStore(STORE);
-    cluster.offer("job", () -> SERVING);
-    world.shared().put(INPUT, LINKS.getBytes(UTF_8));
-    world.eventQueue().runFor(SECOND);
-  }
-
+class RecordsInStoreTest extends RecordsCluster {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void recordsThatAreAwayHoldUpOnlyUpdates(boolean silent) {
@@ -77,7 +46,8 @@ class RecordsInStoreTest extends CountingCluster {
     }
     assertThat(replies).isEmpty();
     assertThat(ask(new Request.Cancel("job"))).isEqualTo(new Reply.Accepted());
-    assertThat(world.shared().filesUnder(STORE + "/job-1.job")).isNotEmpty();
+    // A store that answers and takes no more may be full, and then only this makes room.
+    assertThat(world.shared().filesUnder(STORE + "/job-1.job").isEmpty()).isEqualTo(!silent);
   }
 
   @Test
@@ -242,12 +212,6 @@ class RecordsInStoreTest extends CountingCluster {
     assertThat(valueIn(startHeir("next"), 1)).isEqualTo(new TableReply.Value(102));
   }
 
-  private void loseAllBut(List<String> kept) {
-    world.shared().filesUnder(RECORDS).stream()
-        .filter(file -> !kept.contains(file))
-        .forEach(world.shared()::lose);
-  }
-
   @Test
   void leaderWithoutTheMountConfirmsNothingAndWritesNothingUnderIt() {
     serve();
@@ -285,18 +249,28 @@ class RecordsInStoreTest extends CountingCluster {
     cluster.setDefaultStore(World.SHARED + "/next");
     world.eventQueue().runFor(5 * SECOND);
 
-    assertThat(world.shared().filesUnder(RECORDS)).isEmpty();
-    assertThat(world.shared().filesUnder(World.SHARED + "/next/records")).isNotEmpty();
+    assertThat(world.shared().filesUnder(RECORDS))
+        .allMatch(file -> file.contains("/owners/"))
+        .anyMatch(file -> file.endsWith(".left"));
+    assertThat(world.shared().filesUnder(World.SHARED + "/next/records"))
+        .anyMatch(file -> !file.contains("/owners/"));
   }
 
   @Test
-  void clusterCanLeaveAStoreThatIsSilent() {
+  void clusterLeavesAStoreThatIsSilentOnAnOperatorsWord() {
     serve();
     world.shared().health().stallUnder(RECORDS, 1000 * SECOND);
     cluster.setDefaultStore(World.SHARED + "/next");
-    world.eventQueue().runFor(15 * SECOND);
+    client.ask(adding(1), replies::add);
+    world.eventQueue().runFor(60 * SECOND);
+    assertThat(replies).isEmpty();
+    assertThat(client.lastProblem()).contains("which it is to leave", "tessera accept-records");
 
-    assertThat(world.shared().filesUnder(World.SHARED + "/next/records")).isNotEmpty();
+    ask(new Request.AcceptRecords());
+
+    await(() -> !replies.isEmpty());
+    assertThat(world.shared().filesUnder(World.SHARED + "/next/records"))
+        .anyMatch(file -> !file.contains("/owners/"));
   }
 
   @ParameterizedTest
@@ -498,20 +472,6 @@ class RecordsInStoreTest extends CountingCluster {
         .noneMatch(table -> table.version() == live);
   }
 
-  private Submission publish(String table) {
-    cluster.offer("publisher", () -> PUBLISHER);
-    long id = world.random().bits();
-    List<String> options = List.of("--publish", table);
-    String name = "publisher" + Long.toHexString(id);
-    return submit(
-        new JobSpec(name, id, "publisher", new byte[0], options, World.SHARED, 1, 1, "", 4, 0)
-            .withStore(STORE));
-  }
-
-  private long versionOf(String table) {
-    return ((Reply.Tables) ask(new Request.DescribeTable(table))).tables().getFirst().version();
-  }
-
   @Test
   void controllersThatOthersHaveReplacedStayFencedWithAnotherStore() {
     serve();
@@ -639,21 +599,6 @@ class RecordsInStoreTest extends CountingCluster {
     assertThat(valueInHeir(1)).isEqualTo(new TableReply.Value(101));
   }
 
-  /** Of the same cluster, on other machines, with workers of their own. */
-  private Cluster startEmptyControllers() {
-    Cluster others = new Cluster(world, ClusterShape.plain(3), cluster.id(), STORE, "");
-    others.offer("job", () -> SERVING);
-    return others;
-  }
-
-  private Map<String, byte[]> copyOfRecords() {
-    Map<String, byte[]> backup = new TreeMap<>();
-    for (String file : world.shared().filesUnder(RECORDS)) {
-      backup.put(file, world.shared().read(file).orElseThrow());
-    }
-    return backup;
-  }
-
   @Test
   void clusterThatGivesUpItsStoreGoesOnAndLeavesNoRecordsThere() {
     serve();
@@ -661,7 +606,9 @@ class RecordsInStoreTest extends CountingCluster {
     world.eventQueue().runFor(SECOND);
 
     assertThat(ask(adding(1))).isInstanceOf(Reply.Served.class);
-    assertThat(world.shared().filesUnder(RECORDS)).isEmpty();
+    assertThat(world.shared().filesUnder(RECORDS))
+        .allMatch(file -> file.contains("/owners/"))
+        .anyMatch(file -> file.endsWith(".left"));
   }
 
   @ParameterizedTest
@@ -728,61 +675,5 @@ class RecordsInStoreTest extends CountingCluster {
     world.shared().lose(log.getLast());
     world.shared().lose(log.get(1));
     assertThat(takeOver()).contains("file number 1 of the records is missing");
-  }
-
-  private void serve() {
-    submit(spec(List.of("--input", "input")).withStore(STORE));
-    call("job", new TableRequest.Update(1, 100, new TableRequest.NamedId("first")));
-  }
-
-  private static Request.Call adding(int id) {
-    return callOf("job", new TableRequest.Update(1, 1, new TableRequest.NamedId("id" + id)));
-  }
-
-  private Machine leader() {
-    return cluster.controllers().getFirst();
-  }
-
-  private String takeOver() {
-    return takeOver("heir");
-  }
-
-  /** Returns the name of the records, or why they cannot be had. */
-  private String takeOver(String heir) {
-    SimulatedProcess process = world.addMachine("operator").boot();
-    List<String> outcome = new ArrayList<>();
-    process.start(
-        "from-store",
-        () -> {
-          try {
-            Optional<Inheritance> found = Inheritance.find(process.files(), STORE, "");
-            found.orElseThrow().passTo(heir);
-            outcome.add(found.get().records().name());
-          } catch (IOException e) {
-            outcome.add(e.toString());
-          }
-        });
-    await(() -> !outcome.isEmpty());
-    return outcome.getFirst();
-  }
-
-  private TableReply valueInHeir(long key) {
-    cluster.machines().forEach(CountingCluster::takeAway);
-    return valueIn(startHeir("heir"), key);
-  }
-
-  private Cluster startHeir(String name) {
-    Cluster heir = new Cluster(world, ClusterShape.plain(3), name, STORE, takeOver(name));
-    heir.offer("job", () -> SERVING);
-    return heir;
-  }
-
-  private TableReply valueIn(Cluster heir, long key) {
-    List<Reply> answers = new ArrayList<>();
-    new SimulatedClient(heir, "later-client", 10 * SECOND)
-        .ask(callOf("job", new TableRequest.Get(key)), answers::add);
-    await(() -> !answers.isEmpty());
-    assertThat(answers.getFirst()).isInstanceOf(Reply.Served.class);
-    return TableReply.CODEC.decode(((Reply.Served) answers.getFirst()).replies().getFirst());
   }
 }

@@ -194,6 +194,7 @@ final class Leader {
         new Message.Directive(
             node.environment.network().address(),
             term.version(),
+            term.confirmed(),
             store.horizon(),
             /* heartbeatTicks= */ 0,
             new Message.HeartbeatRoute(disk, 0, /* direct= */ true, List.of(), List.of()),
@@ -328,6 +329,7 @@ final class Leader {
     return new Message.Directive(
         node.environment.network().address(),
         term.version(),
+        term.confirmed(),
         store.horizon(),
         failureDetector.heartbeatTicks(clock.slowdown()),
         relaySelection.routeFor(heartbeat),
@@ -465,8 +467,7 @@ final class Leader {
   }
 
   private void checkForRollback(Message.Heartbeat heartbeat) {
-    Optional<RollbackCheck.Halt> halt =
-        rollbackCheck.check(heartbeat.worker().name(), heartbeat.seen());
+    Optional<RollbackCheck.Halt> halt = rollbackCheck.check(heartbeat);
     if (halt.isPresent()) {
       LOG.error(halt.get().reason());
       close();

@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import tessera.core.metadata.Term;
 import tessera.core.task.TickClock;
 import tessera.core.task.Ticks;
+import tessera.protocol.Message.Heartbeat;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
@@ -39,7 +40,7 @@ final class RollbackCheck {
   /** Workers that have reported a version from this term, and so cannot have seen a later one. */
   private final Set<String> following = new HashSet<>();
 
-  private final Map<String, MetadataVersion> marks = new TreeMap<>();
+  private final Map<String, Heartbeat> marks = new TreeMap<>();
   private Optional<MetadataVersion> lacked = Optional.empty();
   private Optional<Halt> halt;
   private Runnable accept = () -> {};
@@ -87,9 +88,10 @@ final class RollbackCheck {
   }
 
   /** Checks the version that a worker has seen. Returns the halt if this call caused it. */
-  Optional<Halt> check(String worker, MetadataVersion seen) {
-    Optional<Halt> caused = haltFor(worker, seen);
-    if (!seen.equals(marks.put(worker, seen)) && halt.isPresent()) {
+  Optional<Halt> check(Heartbeat heard) {
+    Optional<Halt> caused = haltFor(heard);
+    Heartbeat before = marks.put(heard.worker().name(), heard);
+    if (halt.isPresent() && (before == null || !before.seen().equals(heard.seen()))) {
       recordLack();
     }
     return caused;
@@ -100,7 +102,8 @@ final class RollbackCheck {
    * workers have followed them since, as after an operator chose to go on from them.
    */
   private void recordLack() {
-    List<MetadataVersion> ahead = marks.values().stream().filter(term::isBehind).toList();
+    List<MetadataVersion> ahead =
+        marks.values().stream().filter(term::isBehind).map(Heartbeat::seen).toList();
     Optional<MetadataVersion> latest =
         ahead.stream()
             .max(Comparator.comparingLong(MetadataVersion::revision))
@@ -114,21 +117,22 @@ final class RollbackCheck {
 
   private long followersSince(MetadataVersion mark) {
     return marks.values().stream()
-        .filter(each -> each.term() > mark.term() && !term.isBehind(each))
+        .filter(each -> each.seen().term() > mark.term() && !term.isBehind(each))
         .count();
   }
 
-  private Optional<Halt> haltFor(String worker, MetadataVersion seen) {
-    if (seen.author() == term.version().author()) {
+  private Optional<Halt> haltFor(Heartbeat heard) {
+    String worker = heard.worker().name();
+    if (heard.seen().author() == term.version().author()) {
       following.add(worker);
     }
-    if (halt.isPresent() || following.contains(worker) || !term.isBehind(seen)) {
+    if (halt.isPresent() || following.contains(worker) || !term.isBehind(heard)) {
       return Optional.empty();
     }
     String reason =
         worker
             + " has seen a later record than the controllers have: their state is old or was erased, and going on"
-            + " could undo saved work. Put their state back, or erase the workers' state too to start afresh."
+            + " could undo saved work. Put their state back, or give the cluster the store that it last had, or erase the workers' state too to start afresh."
             + " If it is the worker that has followed a wrong state, stop or erase only that worker, and restart the leader";
     halt = Optional.of(new Halt(reason, true));
     // A successor would have fenced this write before it told the worker anything.

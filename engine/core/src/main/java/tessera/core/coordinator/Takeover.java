@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,7 +22,6 @@ import tessera.core.upgrade.MissingStoreCopies;
 import tessera.core.upgrade.WitnessRecords;
 import tessera.protocol.Member;
 import tessera.protocol.Message.Heartbeat;
-import tessera.protocol.Message.MetadataVersion;
 
 /**
  * Brings an elected controller to where it may act. Runs on the event loop.
@@ -57,8 +57,10 @@ final class Takeover {
   /** A heartbeat from before the election may be older than the worker's mark. */
   private final Map<Member, Long> beatsBefore = new HashMap<>();
 
+  private final Map<String, Heartbeat> lastHeard = new TreeMap<>();
   private final Set<String> drained = new HashSet<>();
   private boolean accepted;
+  private boolean halted;
   private Wait awaited = Wait.NONE;
   private @Nullable Term checking;
   private @Nullable RollbackCheck waiting;
@@ -93,7 +95,8 @@ final class Takeover {
             settings.stateDirectory(),
             author,
             node.clock::now,
-            node.readLease);
+            node.readLease,
+            this::everHeard);
     records = new RecordCheck(node.environment, metadata, recordSettings, node::lead);
     store = records.metadata();
     this.author = author;
@@ -141,13 +144,13 @@ final class Takeover {
     if (term == null) {
       return Wait.NONE;
     }
-    List<MetadataVersion> seen =
-        node.failureDetector.heartbeats().stream().map(Heartbeat::seen).distinct().toList();
+    List<Heartbeat> heard = node.failureDetector.heartbeats();
     if (term.incompatibility().isEmpty() && !agreesWithStore(term)) {
       return Wait.NONE;
     }
-    if (term.incompatibility().isPresent() || seen.stream().anyMatch(term::isBehind)) {
+    if (term.incompatibility().isPresent() || heard.stream().anyMatch(term::isBehind)) {
       checking = null;
+      halted = true;
       lead(term);
       return Wait.NONE;
     }
@@ -155,7 +158,7 @@ final class Takeover {
     DiskCheck disks = DiskCheck.of(term, node.quorumParticipant, count, heardSinceElection());
     List<String> unheard = disks.workers().stream().filter(name -> !isGivenUp(name)).toList();
     Wait wait =
-        new Wait((disks.needsOperator() || records.doubt().isPresent()) && !accepted, unheard);
+        new Wait((disks.needsOperator() && !accepted) || records.doubt().isPresent(), unheard);
     // The first write must name a majority of the disks, or the next leader would be in doubt.
     int voting = node.quorumParticipant.disks().size();
     if (wait.equals(Wait.NONE) && (voting == 0 || voting > count / 2)) {
@@ -165,13 +168,13 @@ final class Takeover {
           term.inherited(KnownDisks.KEY, KnownDisks.class)
               .filter(_ -> disks.intact())
               .orElse(KnownDisks.NONE);
-      record(term, known, seen.stream().mapToLong(MetadataVersion::term).max().orElse(0));
+      record(term, known, heard.stream().mapToLong(it -> it.seen().term()).max().orElse(0));
     }
     return wait;
   }
 
   private boolean agreesWithStore(Term term) {
-    if (store.gate().store().isEmpty() && records.problem().isEmpty()) {
+    if (!records.isNeeded()) {
       return true;
     }
     int count = node.controllers.addresses.size();
@@ -193,6 +196,12 @@ final class Takeover {
 
   private boolean isGivenUp(String worker) {
     return accepted || drained.contains(worker);
+  }
+
+  /** What a worker has shown still holds once it is silent. */
+  private List<Heartbeat> everHeard() {
+    node.failureDetector.heartbeats().forEach(each -> lastHeard.put(each.worker().name(), each));
+    return List.copyOf(lastHeard.values());
   }
 
   private List<Heartbeat> heardSinceElection() {
@@ -256,7 +265,7 @@ final class Takeover {
     String workers = String.join(", ", awaited.workers);
     if (!records.problem().isEmpty()) {
       return records.problem();
-    } else if (awaited.operator && records.doubt().isPresent()) {
+    } else if ((awaited.operator || halted) && records.doubt().isPresent()) {
       return records.doubt().get();
     } else if (awaited.operator) {
       return "may lack confirmed records, since most of the controllers' state directories are empty or were copied. If you still have that state, put it back. Otherwise first start every worker that still has its disk%s. It waits for an operator to run \"tessera accept-records\""
@@ -269,9 +278,9 @@ final class Takeover {
   }
 
   private void accept() {
+    records.accept();
     if (!accepted) {
       accepted = true;
-      records.accept();
       LOG.warn("an operator has accepted the records, though they may lack confirmed writes");
     }
   }

@@ -62,7 +62,7 @@ public record Ancestry(Function<String, Optional<byte[]>> entries) {
     return read(Term.HEAD, Term.Head.class).filter(head -> Term.canRead(head.format()));
   }
 
-  private Lineage lineage() {
+  Lineage lineage() {
     return read(Lineage.KEY, Lineage.class).orElse(Lineage.NONE);
   }
 

@@ -14,6 +14,9 @@ public record Lineage(List<Ancestor> terms) {
 
   private static final int TERMS_KEPT = 256;
 
+  /** The author of a term that stands for an import of the records from a store. */
+  private static final long IMPORT = 0;
+
   /** One term, and the revision that it began with. */
   public record Ancestor(long term, long author, long inherited) {}
 
@@ -21,6 +24,15 @@ public record Lineage(List<Ancestor> terms) {
     List<Ancestor> longer = new ArrayList<>(terms);
     longer.add(next);
     return new Lineage(longer);
+  }
+
+  /** An import goes on from that revision, and gives up whatever else earlier terms wrote. */
+  public Lineage withImport(long term, long revision) {
+    return with(new Ancestor(term, IMPORT, revision));
+  }
+
+  public boolean hasImportAfter(MetadataVersion version) {
+    return terms.stream().anyMatch(it -> it.author == IMPORT && it.term > version.term());
   }
 
   /** 0 if there is none. */
@@ -40,11 +52,17 @@ public record Lineage(List<Ancestor> terms) {
     return new Lineage(terms.subList(first, terms.size()));
   }
 
-  /** Whether a later term went on from the one that made that version. */
+  /** Whether a later term went on from the one that made that version, or in its place. */
   boolean hasSuccessorOf(MetadataVersion version) {
-    return version.term() < lastTerm()
-        && terms.stream()
-            .anyMatch(it -> it.term == version.term() && it.author == version.author());
+    return hasImportAfter(version)
+        || (version.term() < lastTerm()
+            && terms.stream()
+                .anyMatch(it -> it.term == version.term() && it.author == version.author()));
+  }
+
+  /** As {@link #includes}, but nothing is lost with any version of a blank store. */
+  public boolean mayInclude(MetadataVersion version, long revision) {
+    return version.revision() == 0 || includes(version, revision);
   }
 
   /** Whether the store, now at this revision, has ever been at that version. */

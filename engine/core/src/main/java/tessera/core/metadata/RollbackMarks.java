@@ -84,7 +84,7 @@ public final class RollbackMarks {
       // A mark that shows this store to be old must not be written over.
       List<Member> asked =
           workers.get().stream()
-              .filter(each -> each.diskProblem().isEmpty() && !term.isBehind(each.seen()))
+              .filter(each -> each.diskProblem().isEmpty() && !term.isBehind(each))
               .map(Heartbeat::worker)
               .limit(ASKED)
               .toList();

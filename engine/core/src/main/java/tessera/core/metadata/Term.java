@@ -175,10 +175,23 @@ public final class Term {
             EARLIER_FORMATS);
   }
 
-  /** Whether a worker has seen a version that this store does not descend from. */
-  public boolean isBehind(Message.MetadataVersion seen) {
+  /** The last version of which anything may have been confirmed, as far as this term knows. */
+  public Message.MetadataVersion confirmed() {
+    return gate().confirmedOf(version());
+  }
+
+  /**
+   * Whether a worker has seen a version that this store does not descend from. An import may have
+   * given that up, if it was not confirmed.
+   */
+  public boolean isBehind(Message.Heartbeat worker) {
+    Message.MetadataVersion seen = worker.seen();
     boolean ofAnEarlierBlankStore = seen.revision() == 0 && seen.term() < number;
-    return !ofAnEarlierBlankStore && !lineage.includes(seen, issued);
+    boolean wasGivenUp =
+        lineage.hasImportAfter(seen)
+            && seen.revision() <= issued
+            && lineage.mayInclude(worker.confirmed(), issued);
+    return !ofAnEarlierBlankStore && !wasGivenUp && !lineage.includes(seen, issued);
   }
 
   /** Adds this term to the store's lineage. Some worker has followed the term that is given. */

@@ -29,18 +29,37 @@ public final class ReadLease {
   /** {@code nanos} is when the look began. */
   private record Sight(String location, Owner owner, long nanos) {}
 
+  /** The two clocks are read one after the other, and one is coarse. */
+  private static final long JITTER_NANOS = Duration.ofMillis(500).toNanos();
+
   private final Environment environment;
   private final Scope scope;
   private Optional<Sight> last = Optional.empty();
   private long ticks;
   private boolean looking;
+  private long dateOffsetNanos;
+  private long suspendedNanos;
 
   public ReadLease(Environment environment) {
     this.environment = environment;
+    dateOffsetNanos =
+        environment.scheduler().unixMillis() * 1_000_000 - environment.scheduler().nowNanos();
     scope =
         new Scope(
             environment.scheduler(),
             failure -> LoggerFactory.getLogger(ReadLease.class).warn(failure.message()));
+  }
+
+  /**
+   * The time by which leases run out, on any thread. The steady clock may stand still while the
+   * machine is suspended, so whatever the date jumps ahead of it counts too.
+   */
+  synchronized long nowNanos() {
+    long steady = environment.scheduler().nowNanos();
+    long offset = environment.scheduler().unixMillis() * 1_000_000 - steady;
+    suspendedNanos += offset - dateOffsetNanos > JITTER_NANOS ? offset - dateOffsetNanos : 0;
+    dateOffsetNanos = offset;
+    return steady + suspendedNanos;
   }
 
   /** Takes the cluster's store, or nothing, and the name of its records. */
@@ -54,7 +73,7 @@ public final class ReadLease {
 
   /** On a task. */
   private void look(RecordDirectory records) {
-    long nanos = scope.nowNanos();
+    long nanos = nowNanos();
     try {
       // Without its mount, a store only seems to have no owner.
       records.owner().ifPresent(owner -> scope.post(() -> saw(records, owner, nanos)));

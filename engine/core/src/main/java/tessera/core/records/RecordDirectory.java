@@ -7,8 +7,13 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import tessera.core.metadata.Ancestry;
+import tessera.core.metadata.JobMetadata;
 import tessera.core.metadata.Term;
 import tessera.core.spi.FileStore;
 import tessera.core.store.PathCheck;
@@ -25,17 +30,23 @@ import tessera.protocol.encoding.VersionedFile;
  *
  * <pre>
  * records/NAME/owners/GENERATION-CLAIM-CLUSTER                  empty; the last is the {@link Owner}
+ * records/NAME/owners/GENERATION-CLAIM-CLUSTER.left             empty; that one has gone elsewhere
  * records/NAME/GENERATION-CLAIM-TERM-AUTHOR/LOG/INDEX-REVISION  a snapshot at index 0, then changes
  * records/NAME/GENERATION-CLAIM-TERM-AUTHOR/jars/DIGEST
  * </pre>
  *
  * <p>The fence needs only listings that show every finished write. A leader writes, and then looks
  * for the owner. Whoever takes the records over becomes their owner, and then reads. So either the
- * write is read, or its leader learns that it must not confirm it.
+ * write is read, or its leader learns that it must not confirm it. No owner's file is ever deleted.
  */
 public record RecordDirectory(FileStore files, String store, String name) {
   private static final String ROOT = "/records";
   private static final String SIGNATURE = "tessera records\n";
+  private static final String LEFT = ".left";
+
+  /** Is in the name of records that have been {@linkplain #setAside set aside}. */
+  static final String ASIDE = ".set-aside-";
+
   private static final String NUMBER = "[0-9a-f]{16}";
 
   /** A leader deletes a log once it has begun the next, perhaps while it is being read. */
@@ -48,10 +59,6 @@ public record RecordDirectory(FileStore files, String store, String name) {
    * @param claim tells apart, and orders, those that begin the same generation at once
    */
   public record Owner(long generation, long claim, String cluster) {
-    static Owner after(Optional<Owner> last, long claim, String cluster) {
-      return new Owner(last.map(Owner::generation).orElse(0L) + 1, claim, cluster);
-    }
-
     boolean isBefore(Owner other) {
       return fileName().compareTo(other.fileName()) < 0;
     }
@@ -61,14 +68,14 @@ public record RecordDirectory(FileStore files, String store, String name) {
     }
   }
 
-  /** The version that the latest file is named after, and the {@link Owner} that wrote it. */
-  record Head(long generation, long claim, MetadataVersion version) {
-    /** Whether these records lack it. An import has dealt with all that earlier owners wrote. */
-    boolean isBeyond(Map<String, byte[]> entries) {
-      String known =
-          Place.in(entries).map(it -> prefix(it.owner().generation, it.owner().claim)).orElse("");
-      return prefix(generation, claim).compareTo(known) >= 0
-          && !Ancestry.of(entries).includes(version);
+  /** The latest file, the {@link Owner} that wrote it, and the version that it is named after. */
+  record Head(FileStore.Entry file, long generation, long claim, MetadataVersion version) {
+    boolean isBefore(Owner owner) {
+      return prefix(generation, claim).compareTo(prefix(owner.generation, owner.claim)) < 0;
+    }
+
+    boolean isAfter(Owner owner) {
+      return prefix(generation, claim).compareTo(prefix(owner.generation, owner.claim)) > 0;
     }
   }
 
@@ -142,14 +149,44 @@ public record RecordDirectory(FileStore files, String store, String name) {
   }
 
   Optional<Owner> owner() throws IOException {
-    return list(location() + "/owners", NUMBER + "-" + NUMBER + "-\\w+").reversed().stream()
+    return lastOwner("");
+  }
+
+  private Optional<Owner> lastOwner(String suffix) throws IOException {
+    return list(location() + "/owners", NUMBER + "-" + NUMBER + "-\\w+" + Pattern.quote(suffix))
+        .reversed()
+        .stream()
         .findFirst()
-        .map(file -> new Owner(number(file, 0), number(file, 1), file.name().split("-", 3)[2]));
+        .map(file -> new Owner(number(file, 0), number(file, 1), file.name().split("[-.]", -1)[2]));
+  }
+
+  /** The owner that has gone on elsewhere, unless a later one has written here since. */
+  Optional<Owner> left() throws IOException {
+    Optional<Owner> left = lastOwner(LEFT);
+    return left.isEmpty() || head().filter(it -> it.isAfter(left.get())).isPresent()
+        ? Optional.empty()
+        : left;
+  }
+
+  /** Says that what this owner and earlier ones wrote here may not be the latest. */
+  void markLeft(Owner owner) throws IOException {
+    files.write(markOf(owner), new byte[0]);
+  }
+
+  String markOf(Owner left) {
+    return location() + "/owners/" + left.fileName() + LEFT;
   }
 
   /** Fences every earlier owner out. Of two that do this at once, one is fenced out too. */
-  Owner takeOver(String cluster) throws IOException {
-    return setOwner(Owner.after(owner(), Long.MAX_VALUE, cluster));
+  Owner takeOver(long claim, String cluster) throws IOException {
+    return setOwner(ownerAfter(owner(), head(), claim, cluster));
+  }
+
+  /** The head counts too, since the store may have lost the owners' files. */
+  static Owner ownerAfter(Optional<Owner> last, Optional<Head> head, long claim, String cluster) {
+    long generation =
+        Math.max(last.map(Owner::generation).orElse(0L), head.map(Head::generation).orElse(0L));
+    return new Owner(generation + 1, claim, cluster);
   }
 
   Owner setOwner(Owner owner) throws IOException {
@@ -184,7 +221,7 @@ public record RecordDirectory(FileStore files, String store, String name) {
         if (!parts.isEmpty()) {
           long revision = number(parts.getLast(), 1);
           var version = new MetadataVersion(number(term, 2), revision, number(term, 3));
-          return Optional.of(new Head(number(term, 0), number(term, 1), version));
+          return Optional.of(new Head(parts.getLast(), number(term, 0), number(term, 1), version));
         }
       }
     }
@@ -308,13 +345,40 @@ public record RecordDirectory(FileStore files, String store, String name) {
     }
   }
 
-  /** Deletes these, which have moved. Nothing happens if that is only another name for them. */
-  void deleteIfMoved(RecordDirectory present, Owner mover) throws IOException {
-    if (owner().equals(Optional.of(mover))) {
-      files.write(location() + "/moved", new byte[0]);
-      boolean same = files.describe(present.location() + "/moved").isPresent();
-      files.delete(same ? location() + "/moved" : location());
+  /** Deletes what this owner and earlier ones wrote. */
+  void deleteLogsOf(Owner owner) throws IOException {
+    for (FileStore.Entry term : terms()) {
+      String writer = prefix(number(term, 0), number(term, 1));
+      if (writer.compareTo(prefix(owner.generation, owner.claim)) <= 0) {
+        files.delete(term.location());
+      }
     }
+  }
+
+  /**
+   * Copies records that are about to be replaced to where a new cluster can be told to find them.
+   */
+  void setAside(Map<String, byte[]> entries) throws IOException {
+    Owner writer = Place.in(entries).orElseThrow().owner();
+    MetadataVersion version = Ancestry.of(entries).version().orElseThrow();
+    var aside = new RecordDirectory(files, store, name + ASIDE + hex(version.author()));
+    String directory = aside.directoryOf(aside.setOwner(writer), version);
+    files.makeDirectory(directory + "/jars");
+    for (String digest : jarsIn(entries)) {
+      for (byte[] jar : readJar(digest).stream().toList()) {
+        writeFile(jarIn(directory, digest), jar);
+      }
+    }
+    files.makeDirectory(logIn(directory, version.revision()));
+    write(
+        logIn(directory, version.revision()), 0, version.revision(), new Part(entries, List.of()));
+  }
+
+  /** The digests of the jars that records need. */
+  static Set<String> jarsIn(Map<String, byte[]> entries) {
+    return JobMetadata.unfinishedIn(entries).stream()
+        .flatMap(job -> job.jarDigest().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   private List<FileStore.Entry> terms() throws IOException {

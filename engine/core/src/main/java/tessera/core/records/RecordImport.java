@@ -1,7 +1,6 @@
 package tessera.core.records;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,18 +11,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.metadata.Ancestry;
 import tessera.core.metadata.Fork;
 import tessera.core.metadata.KnownDisks;
 import tessera.core.metadata.Lineage;
+import tessera.core.metadata.RecordState;
 import tessera.core.metadata.Term;
 import tessera.core.records.RecordDirectory.Head;
 import tessera.core.records.RecordDirectory.Owner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.MetadataStore;
 import tessera.core.task.Scope;
+import tessera.protocol.Message.Heartbeat;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Volumes;
 import tessera.protocol.Wire;
@@ -34,10 +36,11 @@ import tessera.protocol.Wire;
  *
  * <pre>
  * marked {@link #IMPORTING} --> fencing --any {@link ReadLease} is over--> reading --> writing --> unmarked
+ *                                  `--the store is changed, or its records prove to be old--> unmarked
  * </pre>
  *
  * <p>Any leader that finds the mark begins again. Workers may have followed later writes, which
- * nobody was told of and which are lost. So the lineage starts afresh, well beyond those.
+ * nobody was told of and which are lost. So the lineage goes on well beyond those.
  */
 public final class RecordImport {
   /**
@@ -53,7 +56,7 @@ public final class RecordImport {
   /** Its value says whether some of the controllers' own records have been replaced. */
   static final String IMPORTING = "records-importing";
 
-  /** Leaders that never reached the store left no trace, but their stamps must not be reused. */
+  /** Leaders that reached neither the store nor a worker that is heard may have made stamps. */
   private static final long SKIPPED_TERMS = 8;
 
   private static final long SKIPPED_REVISIONS = 1L << 32;
@@ -96,33 +99,74 @@ public final class RecordImport {
     scope.abort();
   }
 
+  /** Why the records that a survey has found are not taken. */
+  static String whyNot(Survey survey, RecordSettings settings) {
+    return survey
+        .left()
+        .map(it -> Inheritance.whyLeft(survey.records(), it))
+        .or(
+            () ->
+                Comparison.objectionOf(
+                    settings.workers().get(), survey.state(), survey.records().store()))
+        .orElse("it finds none there");
+  }
+
   /** On a task. */
   private void run() {
     Optional<Owner> owner = Optional.empty();
-    while (true) {
+    while (isPartial() || records.store().equals(settings.store().get())) {
       try {
-        Owner last = records.owner().orElseThrow(() -> new IOException("they are gone"));
-        if (!last.cluster().equals(settings.cluster())) {
-          throw new IOException("another cluster has taken them over");
-        }
         if (owner.isEmpty()) {
           // A deposed leader must not pass its successor, which would take it for a rival.
           scope.<Boolean>call(
               leads -> metadata.write(Map.of(), Set.of(), () -> leads.complete(true)));
-          owner =
-              Optional.of(
-                  records.setOwner(settings.ownerAfter(Optional.of(last), metadata.term())));
+          long claim = settings.claimIn(metadata.term());
+          Optional<Head> head =
+              Optional.of(records.head().orElseThrow(() -> new IOException("they are gone")));
+          Owner next = RecordDirectory.ownerAfter(requireOwn(), head, claim, settings.cluster());
+          owner = Optional.of(records.setOwner(next));
           scope.post(() -> delay = WAITING);
           scope.sleep(ReadLease.SUCCESSORS_WAIT);
           scope.post(() -> delay = "");
+        } else {
+          var _ = requireOwn();
+          scope.post(this::write, restored(owner.get()));
+          return;
         }
-        scope.post(this::write, restored(owner.get()));
-        return;
-      } catch (IOException | UncheckedIOException e) {
+      } catch (IOException | RuntimeException e) {
+        scope.checkAborted();
         LOG.warn("cannot read the records in {}: {}", records.location(), e.toString());
         scope.post(() -> delay = String.valueOf(e.getMessage()));
         scope.sleep(RETRY_DELAY);
+        if (e instanceof OldRecordsException && !isPartial()) {
+          break;
+        }
       }
+    }
+    Map<String, byte[]> own = new TreeMap<>(metadata.initial());
+    own.remove(IMPORTING);
+    scope.post(() -> write(own, List.of(IMPORTING), () -> scope.post(done, own)));
+  }
+
+  /** On a task. */
+  private Optional<Owner> requireOwn() throws IOException {
+    Optional<Owner> last = records.owner();
+    if (!last.stream().allMatch(settings::isOwn)) {
+      throw new OldRecordsException("another cluster has taken them over");
+    }
+    return last;
+  }
+
+  private boolean isPartial() {
+    return Wire.decode(Boolean.class, metadata.initial().getOrDefault(IMPORTING, new byte[0]));
+  }
+
+  /** Reading again will not help, and the {@link RecordCheck} is to look afresh. */
+  private static final class OldRecordsException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OldRecordsException(String message) {
+      super(message);
     }
   }
 
@@ -131,36 +175,53 @@ public final class RecordImport {
     Map<String, byte[]> own = metadata.initial();
     Head head = records.head().orElseThrow(() -> new IOException("they are gone"));
     boolean ownAreLater =
-        !Wire.decode(Boolean.class, own.getOrDefault(IMPORTING, new byte[0]))
-            && !Term.isBlank(own)
-            && !head.isBeyond(own);
+        !isPartial()
+            && Survey.isKnown(
+                head, RecordState.of(own), Place.in(own).filter(it -> it.isAt(records)));
     Map<String, byte[]> next =
         new TreeMap<>(
             ownAreLater ? own : records.read().orElseThrow(() -> new IOException("none is whole")));
+    RecordState state = RecordState.of(next);
+    List<Heartbeat> workers = scope.call(heard -> heard.complete(settings.workers().get()));
+    Optional<String> objection =
+        records
+            .left()
+            .map(it -> Inheritance.whyLeft(records, it))
+            .or(() -> Comparison.objectionOf(workers, state, records.store()));
+    if (objection.isPresent()) {
+      throw new OldRecordsException(objection.get());
+    }
     MetadataVersion version = Ancestry.of(next).version().orElseThrow();
     // Earlier imports may have led to nothing in the store, and this cluster may have led blank.
     long imports = Math.max(1, owner.generation() - head.generation());
-    long ownTerm = Ancestry.of(own).version().map(MetadataVersion::term).orElse(0L);
-    long term = Math.max(head.version().term() + imports * SKIPPED_TERMS, ownTerm + SKIPPED_TERMS);
-    long revision =
-        Math.max(head.version().revision(), version.revision()) + imports * SKIPPED_REVISIONS;
+    long term = head.version().term() + imports * SKIPPED_TERMS;
+    long revision = head.version().revision() + imports * SKIPPED_REVISIONS;
+    Stream<MetadataVersion> others =
+        Stream.concat(
+            Stream.of(own, next).flatMap(it -> Ancestry.of(it).version().stream()),
+            workers.stream().map(Heartbeat::seen));
+    for (MetadataVersion each : others.toList()) {
+      term = Math.max(term, each.term() + SKIPPED_TERMS);
+      revision = Math.max(revision, each.revision() + SKIPPED_REVISIONS);
+    }
     int format = Wire.decode(Term.Head.class, next.getOrDefault(Term.HEAD, new byte[0])).format();
     next.put(Term.HEAD, Wire.encode(Term.Head.class, new Term.Head(format, revision)));
-    var root = new Lineage.Ancestor(term, 0, revision);
-    next.put(Lineage.KEY, Wire.encode(Lineage.class, new Lineage(List.of(root))));
+    Lineage lineage = state.lineage().withImport(term, version.revision());
+    next.put(Lineage.KEY, Wire.encode(Lineage.class, lineage));
     next.put(KnownDisks.KEY, Wire.encode(KnownDisks.class, KnownDisks.NONE));
     next.keySet().removeAll(Set.of(IMPORTING, RecordCheck.SUCCESSOR, Fork.SERVERS));
 
     Optional<Place> before = Place.in(next);
     Volumes volumes = Volumes.above(List.of(records.store()), environment.files().mounts());
-    long sinceTerm = before.map(Place::sinceTerm).orElse(root.term());
+    long sinceTerm = before.map(Place::sinceTerm).orElse(term);
     boolean ofOtherCluster =
         before.filter(it -> !it.owner().cluster().equals(settings.cluster())).isPresent();
     if (ofOtherCluster || !next.containsKey(Imported.KEY)) {
       next.put(Imported.KEY, Wire.encode(Imported.class, new Imported(sinceTerm, ofOtherCluster)));
     }
     var place =
-        new Place(records.store(), records.name(), owner, Fork.idIn(next), volumes, sinceTerm);
+        new Place(
+            records.store(), records.name(), owner, Fork.idIn(next), volumes, sinceTerm, version);
     next.put(Place.KEY, Wire.encode(Place.class, place));
     LOG.warn(
         ownAreLater

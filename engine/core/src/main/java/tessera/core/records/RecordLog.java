@@ -11,20 +11,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.jar.JarDirectory;
 import tessera.core.metadata.Ancestry;
 import tessera.core.metadata.Fork;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.RecordState;
 import tessera.core.metadata.Term;
-import tessera.core.records.RecordDirectory.Head;
 import tessera.core.records.RecordDirectory.Owner;
 import tessera.core.spi.Environment;
 import tessera.core.spi.MetadataStore;
 import tessera.core.spi.RecordGate;
-import tessera.core.store.PathCheck;
 import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message.MetadataVersion;
@@ -37,8 +36,8 @@ import tessera.protocol.Wire;
  * waits at the gate. Runs on the event loop.
  *
  * <pre>
- * surveying --the takeover has begun the log--> recording its {@link Place} --> writing
- *   | | ^----------------------------a request fails, or the owner has changed-----'
+ * surveying --the log has begun, and {@link FormerStores} agrees--> recording its {@link Place} --> writing
+ *   | | ^----------------------------------------------a request fails, or the owner has changed-----'
  *   | `--these controllers are not yet the {@link Owner}--> claiming --> surveying
  *   `--the store has a rival, or later records--> closed
  * </pre>
@@ -56,24 +55,21 @@ final class RecordLog implements MetadataStore, RecordGate {
   /** Nothing reads the files while the cluster runs, so they are replaced in case of damage. */
   private static final int SNAPSHOT_TICKS = 3600 * Ticks.PER_SECOND;
 
-  /**
-   * What a store was seen to hold.
-   *
-   * @param hasForks whether copies of the cluster have records there. Only a blank cluster asks
-   */
-  record Survey(
-      RecordDirectory records, Optional<Owner> owner, Optional<Head> head, boolean hasForks) {}
-
   private record Waiter(Need need, long write, long sinceNanos, Runnable action) {}
 
   private final Environment environment;
   private final MetadataStore metadata;
   private final RecordSettings settings;
-  private final Consumer<Survey> listener;
+  private final Runnable surveyed;
+  private final Consumer<String> replaced;
 
   /** What the controllers are known to have. */
   private final Map<String, byte[]> entries;
 
+  /** The one among the entries. */
+  private Optional<Place> recorded;
+
+  private MetadataVersion stored = MetadataVersion.NONE;
   private final Set<String> unwritten = new TreeSet<>();
   private List<Waiter> waiters = new ArrayList<>();
   private Copy copy;
@@ -85,17 +81,24 @@ final class RecordLog implements MetadataStore, RecordGate {
   private boolean begun;
   private boolean closed;
 
-  /** The listener is told of every survey, and may close the log. */
+  /**
+   * Both listeners may close the log.
+   *
+   * @param replaced is told of a former store in which the records have been taken over
+   */
   RecordLog(
       Environment environment,
       MetadataStore metadata,
       RecordSettings settings,
-      Consumer<Survey> listener) {
+      Runnable surveyed,
+      Consumer<String> replaced) {
     this.environment = environment;
     this.metadata = metadata;
     this.settings = settings;
-    this.listener = listener;
+    this.surveyed = surveyed;
+    this.replaced = replaced;
     entries = new TreeMap<>(metadata.initial());
+    recorded = Place.in(entries);
     copy = new Copy(settings.store().get());
   }
 
@@ -134,6 +137,9 @@ final class RecordLog implements MetadataStore, RecordGate {
           () -> {
             deletes.forEach(entries::remove);
             entries.putAll(puts);
+            if (puts.containsKey(Place.KEY) || deletes.contains(Place.KEY)) {
+              recorded = Place.in(entries);
+            }
             if (copy.opened.isPresent()) {
               unwritten.addAll(deletes);
               unwritten.addAll(puts.keySet());
@@ -150,7 +156,7 @@ final class RecordLog implements MetadataStore, RecordGate {
     if (!copy.name.equals(nameIn(copy.store))) {
       replaceCopy();
     }
-    advance();
+    environment.scheduler().post(this::advance);
   }
 
   /** Drops all that waits, and takes no more changes. */
@@ -174,10 +180,19 @@ final class RecordLog implements MetadataStore, RecordGate {
 
   private String nameIn(String store) {
     int fork = Fork.idIn(entries);
-    return Place.in(entries)
-        .filter(place -> place.fork() == fork && place.store().equals(store))
+    return ownPlace()
+        .filter(place -> place.store().equals(store))
         .map(Place::name)
         .orElse(settings.name() + (fork == 0 ? "" : "-" + Integer.toHexString(fork)));
+  }
+
+  /** A fork leaves its original's records alone. */
+  private Optional<Place> ownPlace() {
+    return recorded.filter(it -> it.fork() == Fork.idIn(entries));
+  }
+
+  private List<Place> formerPlaces() {
+    return FormerStores.in(entries).stream().filter(it -> it.fork() == Fork.idIn(entries)).toList();
   }
 
   /** The latest survey, unless the store has failed since. */
@@ -198,7 +213,7 @@ final class RecordLog implements MetadataStore, RecordGate {
   @Override
   public void await(Need need, Runnable action) {
     long write = need == Need.CURRENT ? exposed : writes;
-    Waiter waiter = new Waiter(need, write, environment.scheduler().nowNanos(), action);
+    Waiter waiter = new Waiter(need, write, settings.lease().nowNanos(), action);
     if (!closed && copy.isNeedless()) {
       action.run();
     } else if (!closed) {
@@ -213,6 +228,11 @@ final class RecordLog implements MetadataStore, RecordGate {
   }
 
   @Override
+  public MetadataVersion confirmedOf(MetadataVersion present) {
+    return copy.isNeedless() ? present : stored;
+  }
+
+  @Override
   public void expose() {
     exposed = writes;
   }
@@ -224,6 +244,10 @@ final class RecordLog implements MetadataStore, RecordGate {
 
   @Override
   public String problem() {
+    if (copy.leaving().isPresent() && copy.former.requests.isAway()) {
+      return "the leader cannot see whether another cluster has been started from its records in %s, which it is to leave: %s. It confirms nothing until that store answers. If none has been, run \"tessera accept-records\""
+          .formatted(copy.leaving().get().store(), copy.former.requests.problem());
+    }
     StoreRequests failing = copy.looking.isAway() ? copy.looking : copy.writing;
     return failing.isAway()
         ? "the leader cannot keep its records in %s: %s".formatted(copy.store, failing.problem())
@@ -232,12 +256,13 @@ final class RecordLog implements MetadataStore, RecordGate {
 
   @Override
   public boolean mayHaveBeenReplaced() {
-    return copy.looking.isAway() && !copy.hasLeaseAt(environment.scheduler().nowNanos());
+    return copy.isCutOff() && !copy.hasLeaseAt(settings.lease().nowNanos());
   }
 
   @Override
   public void waiveLease() {
-    copy.leaseIsWaived = copy.looking.isAway();
+    copy.leaseIsWaived = copy.isCutOff();
+    copy.former.vouch();
     advance();
   }
 
@@ -277,9 +302,13 @@ final class RecordLog implements MetadataStore, RecordGate {
     /** An owner that this leader has written, and may not have recorded yet. */
     Optional<Owner> claimed = Optional.empty();
 
+    final FormerStores former =
+        new FormerStores(
+            environment.files(),
+            settings,
+            new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance));
+
     private final RecordDirectory records;
-    private final Optional<Place> former = Place.in(entries);
-    private final Optional<FormerStore> elsewhere;
     private Optional<LogWriter> writer = Optional.empty();
 
     /** Present from when the place is recorded until the next survey. */
@@ -300,39 +329,47 @@ final class RecordLog implements MetadataStore, RecordGate {
       this.store = store;
       name = nameIn(store);
       records = new RecordDirectory(environment.files(), store, name);
-      var leaving = new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
-      elsewhere =
-          former
-              .filter(it -> !it.store().equals(store))
-              .map(it -> new FormerStore(it.recordsIn(environment.files()), it.owner(), leaving));
     }
 
-    /** Whether the cluster has no store, and owes none that it had a last look. */
+    /** The recorded place, if that is in another store. A leader that has not begun leaves none. */
+    Optional<Place> leaving() {
+      return ownPlace().filter(it -> begun && !it.store().equals(store));
+    }
+
+    /** Whether the cluster has no store, and has left any that it had. */
     boolean isNeedless() {
-      return store.isEmpty() && mayMoveHere();
+      return store.isEmpty() && leaving().isEmpty();
+    }
+
+    /** Whether it cannot learn who owns the records. */
+    boolean isCutOff() {
+      return looking.isAway()
+          || (leaving().isPresent() && (writing.isAway() || former.requests.isAway()));
     }
 
     boolean meets(Waiter waiter) {
-      boolean isOwner = isSeenSince(waiter.sinceNanos - FRESH.toNanos()) && mayMoveHere();
+      boolean isOwner = isSeenSince(waiter.sinceNanos - FRESH.toNanos()) && leaving().isEmpty();
       boolean isStored = logged >= waiter.write || Term.isBlank(entries);
       return switch (waiter.need) {
         case STORED -> isOwner && isStored;
-        case REMOVABLE ->
-            isOwner
-                && (isStored
-                    || (writing.hasFailed() && writing.isAway() && logged >= Math.max(1, exposed)));
+        case REMOVABLE -> isOwner && (isStored || (writing.hasFailed() && writing.isAway()));
         case STORED_UNLESS_AWAY, CURRENT ->
-            looking.isAway() || (isOwner && (isStored || writing.isAway()));
-        case OWNED -> isOwner || (looking.isAway() && hasLeaseAt(waiter.sinceNanos));
+            isCutOff() || (isOwner && (isStored || writing.isAway()));
+        case OWNED -> isOwner || (isCutOff() && hasLeaseAt(waiter.sinceNanos));
       };
     }
 
-    /** Records that were never in this store cannot have been taken over there. */
+    /** Records that are in no store cannot have been taken over. */
     boolean hasLeaseAt(long nanos) {
       long since = nanos - ReadLease.LENGTH.toNanos();
       return leaseIsWaived
-          || isSeenSince(since)
-          || place().map(it -> settings.lease().sawSince(records, it.owner(), since)).orElse(true);
+          || (isSeenSince(since) && leaving().isEmpty())
+          || ownPlace().stream()
+              .allMatch(
+                  it ->
+                      settings
+                          .lease()
+                          .sawSince(it.recordsIn(environment.files()), it.owner(), since));
     }
 
     private boolean isSeenSince(long nanos) {
@@ -340,8 +377,14 @@ final class RecordLog implements MetadataStore, RecordGate {
     }
 
     void advance() {
+      if (begun && leaving().isEmpty() && (store.isEmpty() || logged > 0)) {
+        clearFormerStores();
+      }
       if (store.isEmpty()) {
-        leaveFormerStore();
+        if (begun && recorded.isPresent() && !placing && mayLeave()) {
+          placing = true;
+          record(Optional.empty(), () -> placing = false);
+        }
         return;
       }
       boolean doubted =
@@ -352,10 +395,6 @@ final class RecordLog implements MetadataStore, RecordGate {
               || looking.hasFailed()
               || looking.idleTicks() >= IDLE_CHECK_TICKS)) {
         look();
-      }
-      if (!mayMoveHere()) {
-        left().orElseThrow().look(store.isEmpty(), listener);
-        return;
       }
       if (!begun || survey.isEmpty() || placing || !writing.isReady() || Term.isBlank(entries)) {
         return;
@@ -382,60 +421,87 @@ final class RecordLog implements MetadataStore, RecordGate {
       auditTick = settings.ageTicks().getAsLong();
     }
 
-    /** A fork leaves its original's records alone. */
-    private Optional<FormerStore> left() {
-      return elsewhere.filter(_ -> former.orElseThrow().fork() == Fork.idIn(entries));
+    private boolean mayLeave() {
+      return leaving().stream()
+          .allMatch(it -> former.mayLeave(it, ownOwners(), () -> replaced.accept(it.store())));
     }
 
-    /** A leader that has not begun answers only {@code status}. */
-    private boolean mayMoveHere() {
-      return !begun || left().map(FormerStore::mayBeLeft).orElse(true);
+    private List<Owner> ownOwners() {
+      Stream<Place> places = Stream.concat(ownPlace().stream(), formerPlaces().stream());
+      return Stream.concat(claimed.stream(), places.map(Place::owner)).toList();
     }
 
-    private void leaveFormerStore() {
-      if (!mayMoveHere()) {
-        left().orElseThrow().look(store.isEmpty(), listener);
-      } else if (begun && former.isPresent() && !placing) {
-        placing = true;
-        RecordLog.this.write(Map.of(), Set.of(Place.KEY, RecordCheck.SUCCESSOR), () -> {});
+    private void clearFormerStores() {
+      if (!entries.containsKey(FormerStores.KEY) || formerPlaces().isEmpty() || placing) {
+        return;
       }
+      former.clear(
+          formerPlaces(),
+          ownOwners(),
+          (place, isTaken) -> {
+            // Whoever has been started from later records is not replaced by a start from these.
+            if (isTaken && !RecordState.of(entries).lineage().hasImportAfter(place.recordedAt())) {
+              replaced.accept(place.store());
+            } else if (!placing) {
+              List<Place> rest = new ArrayList<>(formerPlaces());
+              rest.remove(place);
+              RecordLog.this.write(
+                  Map.of(FormerStores.KEY, FormerStores.encode(rest)), Set.of(), () -> {});
+            }
+          });
+    }
+
+    /** Records the next place, or none, and lists the one that is left. */
+    private void record(Optional<Place> next, Runnable done) {
+      Map<String, byte[]> puts = new TreeMap<>();
+      next.ifPresent(it -> puts.put(Place.KEY, Wire.encode(Place.class, it)));
+      if (leaving().isPresent()) {
+        Stream<Place> left = Stream.concat(formerPlaces().stream(), leaving().stream());
+        puts.put(
+            FormerStores.KEY, FormerStores.encode(left.filter(it -> !it.isAt(records)).toList()));
+      }
+      Set<String> deletes = new TreeSet<>(Set.of(Place.KEY, RecordCheck.SUCCESSOR));
+      deletes.removeAll(puts.keySet());
+      RecordLog.this.write(puts, deletes, done);
     }
 
     private Optional<Place> place() {
-      return Place.in(entries).filter(it -> it.store().equals(store) && it.name().equals(name));
+      return recorded.filter(it -> it.isAt(records));
     }
 
     private void look() {
-      long nanos = environment.scheduler().nowNanos();
-      Optional<Volumes> earlier = place().map(Place::volumes);
+      long nanos = settings.lease().nowNanos();
+      Optional<Place> here = place();
+      // A new fork has no place yet, but needs the mount that its original had.
+      Optional<Place> beside = recorded.filter(it -> here.isEmpty() && it.store().equals(store));
       Optional<Owner> expected = opened;
-      boolean blank = Term.isBlank(entries);
-      boolean mayBeErased = !entries.containsKey(Term.HEAD);
+      RecordState own = RecordState.of(entries);
+      boolean needsSign =
+          !entries.containsKey(Term.HEAD) || (here.isEmpty() && settings.wasMarked(store));
       looking.start(
           "look-at-records",
           () -> {
-            // Without its mount, a store only seems to be empty.
-            if (PathCheck.lacksMount(environment.files(), earlier.orElse(Volumes.NONE), store)) {
-              throw new IOException("it lacks the file system of " + store + "; mount it there");
+            if (beside.isPresent()) {
+              beside.get().requireMount(environment.files());
             }
-            if (mayBeErased) {
-              records.requireStore(wasMarked());
+            if (needsSign) {
+              records.requireStore(settings.wasMarked(store));
             }
-            Optional<Owner> owner = records.owner();
-            if (owner.isEmpty() && earlier.isPresent()) {
-              records.requireSameStore(earlier.get(), wasMarked());
-            }
+            Optional<Owner> owner =
+                here.isPresent()
+                    ? here.get().findOwner(environment.files(), settings)
+                    : records.owner();
             return expected.isPresent() && expected.equals(owner)
                 ? Optional.<Survey>empty()
-                : Optional.of(new Survey(records, owner, records.head(), blank && hasForks()));
+                : Optional.of(Survey.of(records, owner, own, here, settings));
           },
           found -> {
             // It may have begun before this leader became the owner.
             if (found.isPresent() && expected.equals(opened) && !placing) {
               survey = found;
-              logged = found.get().head.isPresent() ? logged : 0;
+              logged = found.get().head().isPresent() ? logged : 0;
               opened = Optional.empty();
-              listener.accept(found.get());
+              surveyed.run();
             }
             if (survey.isPresent() && expected.equals(opened)) {
               saw(nanos);
@@ -444,46 +510,51 @@ final class RecordLog implements MetadataStore, RecordGate {
           () -> {});
     }
 
-    private boolean wasMarked() {
-      return store.equals(settings.markedStore());
-    }
-
     private void saw(long nanos) {
-      leaseIsWaived = false;
+      leaseIsWaived &= leaving().isPresent();
       opened.ifPresent(owner -> settings.lease().saw(records, owner, nanos));
       if (!isSeenSince(nanos)) {
         seenNanos = Optional.of(nanos);
       }
     }
 
-    /** On a task. */
-    private boolean hasForks() throws IOException {
-      return RecordDirectory.allIn(environment.files(), store).stream()
-          .anyMatch(each -> each.name().startsWith(name + "-"));
-    }
-
+    /** Records that an operator has decided against are not written over by their own owner. */
     private void open(Survey found) {
-      placing = true;
-      Optional<Owner> own = owner();
-      if (own.isPresent() && own.equals(found.owner)) {
-        recordPlace(own.get());
-      } else {
+      boolean overrules =
+          found.left().filter(it -> owner().filter(it::isBefore).isEmpty()).isPresent()
+              || found.hasNewsFor(RecordState.of(entries), place());
+      Optional<Owner> own = claimed.or(() -> owner().filter(_ -> !overrules));
+      if (own.isEmpty() || !own.equals(found.owner())) {
+        placing = true;
         Owner next =
-            own.filter(it -> found.owner.filter(it::isBefore).isEmpty())
-                .orElseGet(() -> settings.ownerAfter(found.owner, term()));
+            own.filter(it -> found.owner().filter(it::isBefore).isEmpty())
+                .orElseGet(
+                    () ->
+                        RecordDirectory.ownerAfter(
+                            found.owner().or(RecordLog.this::owner),
+                            found.head(),
+                            settings.claimIn(term()),
+                            settings.cluster()));
+        Optional<Map<String, byte[]>> aside = found.content().filter(_ -> overrules);
         // A deposed leader must not pass its successor, which would take it for a rival.
-        metadata.write(Map.of(), Set.of(), () -> scope.post(this::claim, next));
+        metadata.write(Map.of(), Set.of(), () -> scope.post(() -> claim(next, aside)));
+      } else if (mayLeave()) {
+        placing = true;
+        recordPlace(own.get());
       }
     }
 
     /** The survey that follows finds whatever an earlier owner has confirmed meanwhile. */
-    private void claim(Owner next) {
+    private void claim(Owner next, Optional<Map<String, byte[]>> aside) {
       Optional<Volumes> earlier = place().map(Place::volumes);
       writing.prepare(
           "claim-records",
           () -> {
             if (earlier.isPresent()) {
-              records.requireSameStore(earlier.get(), wasMarked());
+              records.requireSameStore(earlier.get(), settings.wasMarked(store));
+            }
+            if (aside.isPresent()) {
+              records.setAside(aside.get());
             }
             return records.setOwner(next);
           },
@@ -496,7 +567,8 @@ final class RecordLog implements MetadataStore, RecordGate {
 
     /** A deposed leader cannot record a place, and so never writes under a later owner. */
     private void recordPlace(Owner owner) {
-      long sinceTerm = former.map(Place::sinceTerm).orElse(version().term());
+      MetadataVersion version = version();
+      long sinceTerm = recorded.map(Place::sinceTerm).orElse(version.term());
       int fork = Fork.idIn(entries);
       writing.prepare(
           "open-records",
@@ -506,12 +578,9 @@ final class RecordLog implements MetadataStore, RecordGate {
             if (!records.owner().equals(Optional.of(owner))) {
               throw new IOException("the owner of " + records.location() + " has changed");
             }
-            return new Place(store, name, owner, fork, volumes, sinceTerm);
+            return new Place(store, name, owner, fork, volumes, sinceTerm, version);
           },
-          place -> {
-            Map<String, byte[]> puts = Map.of(Place.KEY, Wire.encode(Place.class, place));
-            RecordLog.this.write(puts, Set.of(RecordCheck.SUCCESSOR), () -> opened(owner));
-          },
+          place -> record(Optional.of(place), () -> opened(owner)),
           this::surveyAgain);
     }
 
@@ -536,16 +605,14 @@ final class RecordLog implements MetadataStore, RecordGate {
     private void write(Owner owner, LogWriter to) {
       boolean whole = needsSnapshot || to.isFull();
       if (whole || unwritten.stream().anyMatch(JobMetadata::beginsOrEndsJob)) {
-        jars =
-            JobMetadata.unfinishedIn(entries).stream()
-                .flatMap(job -> job.jarDigest().stream())
-                .collect(Collectors.toSet());
+        jars = RecordDirectory.jarsIn(entries);
       }
       RecordDirectory.Part part = takePart(whole);
       Set<String> needed = jars;
       retriesJars = false;
       long upTo = writes;
-      long revision = version().revision();
+      MetadataVersion version = version();
+      long revision = version.revision();
       writing.start(
           "write-records",
           () -> {
@@ -555,7 +622,7 @@ final class RecordLog implements MetadataStore, RecordGate {
             } else {
               to.append(revision, part, needed);
             }
-            long nanos = environment.scheduler().nowNanos();
+            long nanos = settings.lease().nowNanos();
             Optional<Owner> found = records.owner();
             return new Written(
                 found, nanos, log, found.equals(Optional.of(owner)) && to.retainJars(needed));
@@ -567,6 +634,7 @@ final class RecordLog implements MetadataStore, RecordGate {
               return;
             }
             logged = upTo;
+            stored = version;
             hasAllJars = written.hasAllJars;
             saw(written.seenNanos);
             if (whole) {
@@ -595,14 +663,11 @@ final class RecordLog implements MetadataStore, RecordGate {
       return part;
     }
 
-    /** Records that stayed in the cluster's former store would pass for its latest. */
     private void deleteBefore(String directory, long log) {
       if (!deleting) {
         deleting = true;
         scope.start("delete-records", () -> records.deleteBefore(directory, log), this::deleted);
       }
-      left()
-          .ifPresent(it -> scope.start("delete-former-records", () -> it.deleteIfMovedTo(records)));
     }
 
     private void deleted() {

@@ -1,10 +1,11 @@
 package tessera.core.records;
 
-import java.util.Optional;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import tessera.api.Partitioner;
 import tessera.core.records.RecordDirectory.Owner;
+import tessera.protocol.Message.Heartbeat;
 
 /**
  * How one controller finds its cluster's records in a store.
@@ -15,6 +16,7 @@ import tessera.core.records.RecordDirectory.Owner;
  * @param markedStore a store that is known to have been {@linkplain RecordDirectory#mark marked}
  * @param author a number that no other term has had
  * @param ageTicks gives for how long the controller has run
+ * @param workers gives the latest heartbeat of each worker that is heard
  */
 public record RecordSettings(
     String cluster,
@@ -24,11 +26,19 @@ public record RecordSettings(
     String stateDirectory,
     long author,
     LongSupplier ageTicks,
-    ReadLease lease) {
-  /** The owner that a leader becomes. In one generation it outranks those that it has deposed. */
-  Owner ownerAfter(Optional<Owner> last, long term) {
-    long claim = term << Integer.SIZE | Partitioner.mix(author) >>> Integer.SIZE;
-    return Owner.after(last, claim, cluster);
+    ReadLease lease,
+    Supplier<List<Heartbeat>> workers) {
+  /** In one generation, a leader's claim outranks those of the leaders that it has deposed. */
+  long claimIn(long term) {
+    return term << Integer.SIZE | Partitioner.mix(author) >>> Integer.SIZE;
+  }
+
+  boolean isOwn(Owner owner) {
+    return owner.cluster().equals(cluster);
+  }
+
+  boolean wasMarked(String location) {
+    return location.equals(markedStore);
   }
 
   boolean inheritsRecords() {

@@ -6,6 +6,7 @@
  * write to the store once the controllers have it, so the copy is always a state that they have
  * had. Whatever confirms or deletes something waits at its {@link tessera.core.spi.RecordGate}.
  * {@link tessera.core.records.RecordDirectory} has the layout and the fence. {@link
- * tessera.core.records.RecordImport} puts the copy in the place of records that are older.
+ * tessera.core.records.Comparison} says which records count, and {@link
+ * tessera.core.records.RecordImport} puts the copy in the place of older ones.
  */
 package tessera.core.records;

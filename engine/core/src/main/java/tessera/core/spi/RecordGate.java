@@ -1,5 +1,7 @@
 package tessera.core.spi;
 
+import tessera.protocol.Message.MetadataVersion;
+
 /**
  * Delays what must not happen before the cluster's {@code --store} has the controllers' records, or
  * once another cluster has been started from them. Runs on the event loop.
@@ -17,9 +19,8 @@ public interface RecordGate {
     STORED,
 
     /**
-     * To delete what a write has given up: the same, but a store that answers and takes no more
-     * need only have the {@linkplain #expose exposed} writes. Otherwise it could stay full for
-     * good.
+     * To delete what was cancelled, dropped or finished: the same, unless the store answers and
+     * takes no more. Otherwise it could stay full for good.
      */
     REMOVABLE,
 
@@ -44,6 +45,14 @@ public interface RecordGate {
     return "";
   }
 
+  /**
+   * The last version, up to the present one, of which anything may have been confirmed. With a
+   * store, that is the last that this leader has put there.
+   */
+  default MetadataVersion confirmedOf(MetadataVersion present) {
+    return present;
+  }
+
   /** The writes that are done by now change which table or graph a name stands for. */
   default void expose() {}
 
@@ -57,7 +66,10 @@ public interface RecordGate {
     return false;
   }
 
-  /** Takes an operator's word that it has not been, until the store is back or the term ends. */
+  /**
+   * Takes an operator's word that it has not been, until the store is back or the term ends. A
+   * cluster that has been given another store, or none, then leaves the silent one.
+   */
   default void waiveLease() {}
 
   /** Why the records are not getting into the store, or empty. */

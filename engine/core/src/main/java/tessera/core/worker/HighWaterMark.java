@@ -17,22 +17,29 @@ import tessera.core.task.Scope;
 import tessera.core.task.Ticks;
 import tessera.protocol.Message.MetadataVersion;
 import tessera.protocol.Reply;
+import tessera.protocol.Since;
 import tessera.protocol.Wire;
 
 /**
  * The latest version of the metadata store that a worker has seen, kept on its disk. With it the
  * worker ignores a deposed leader, and a leader learns that its store has been rolled back. The
- * disk's id is kept beside it, as the name of an empty file, which has no content to damage. Runs
- * on the event loop.
+ * latest that may have been confirmed tells whether the records in a store are complete. The disk's
+ * id is kept beside it, as the name of an empty file, which has no content to damage. Runs on the
+ * event loop.
  */
 public final class HighWaterMark {
   private static final Logger LOG = LoggerFactory.getLogger(HighWaterMark.class);
   private static final String DISK = "disk=";
   private static final int WRITE_INTERVAL_TICKS = Ticks.PER_SECOND;
 
-  /** The version and a checksum of it. */
-  private record Stored(MetadataVersion version, long check) {
-    static long checkOf(MetadataVersion version) {
+  /** The versions and a checksum of them. */
+  private record Stored(MetadataVersion version, long check, @Since(12) MetadataVersion confirmed) {
+    static Stored of(MetadataVersion version, MetadataVersion confirmed) {
+      long more = confirmed.equals(MetadataVersion.NONE) ? 0 : checkOf(confirmed);
+      return new Stored(version, checkOf(version) + 31 * more, confirmed);
+    }
+
+    private static long checkOf(MetadataVersion version) {
       return Partitioner.mix(
           Partitioner.mix(Partitioner.mix(version.term()) + version.revision()) + version.author());
     }
@@ -43,8 +50,8 @@ public final class HighWaterMark {
   private final String location;
   private final Scope scope;
   private final Runnable onProblem;
-  private MetadataVersion seen = new MetadataVersion(0, 0, 0);
-  private MetadataVersion saved = seen;
+  private Stored mark = Stored.of(MetadataVersion.NONE, MetadataVersion.NONE);
+  private Stored saved = mark;
   private final List<Consumer<Reply>> awaitingWrite = new ArrayList<>();
   private boolean writing;
   private int restingTicks;
@@ -75,9 +82,9 @@ public final class HighWaterMark {
         () -> {
           findDisk();
           try {
-            Stored stored = Wire.decode(Stored.class, files.read(location, 0, 64));
-            if (stored.check == Stored.checkOf(stored.version)) {
-              scope.post(() -> seen = saved = stored.version);
+            Stored stored = Wire.decode(Stored.class, files.read(location, 0, 128));
+            if (stored.equals(Stored.of(stored.version, stored.confirmed))) {
+              scope.post(() -> mark = saved = stored);
             }
           } catch (NoSuchFileException _) {
             // A new disk has seen nothing.
@@ -105,7 +112,11 @@ public final class HighWaterMark {
   }
 
   public MetadataVersion seen() {
-    return seen;
+    return mark.version;
+  }
+
+  public MetadataVersion confirmed() {
+    return mark.confirmed;
   }
 
   /** Why the file cannot be written, in words that follow the worker's name; or empty. */
@@ -114,18 +125,19 @@ public final class HighWaterMark {
   }
 
   /** Takes a leader's version, unless it is older. Returns whether it did. */
-  public boolean advanceTo(MetadataVersion version) {
-    if (version.term() < seen.term() || version.revision() < seen.revision()) {
+  public boolean advanceTo(MetadataVersion version, MetadataVersion confirmed) {
+    if (version.term() < seen().term() || version.revision() < seen().revision()) {
       return false;
     }
-    seen = version;
+    mark =
+        Stored.of(version, confirmed.revision() > confirmed().revision() ? confirmed : confirmed());
     writeIfDue();
     return true;
   }
 
   /** Takes a leader's version as {@link #advanceTo} does, and answers once it is on the disk. */
   public void save(MetadataVersion version, Consumer<Reply> leader) {
-    if (advanceTo(version)) {
+    if (advanceTo(version, MetadataVersion.NONE)) {
       awaitingWrite.add(leader);
       writeIfDue();
     } else {
@@ -141,13 +153,13 @@ public final class HighWaterMark {
   private void writeIfDue() {
     if (!writing
         && (!awaitingWrite.isEmpty()
-            || (restingTicks == 0 && !(seen.equals(saved) && writeProblem.isEmpty())))) {
+            || (restingTicks == 0 && !(mark.equals(saved) && writeProblem.isEmpty())))) {
       write();
     }
   }
 
   private void write() {
-    MetadataVersion version = seen;
+    Stored version = mark;
     List<Consumer<Reply>> waiting = List.copyOf(awaitingWrite);
     awaitingWrite.clear();
     writing = true;
@@ -160,9 +172,7 @@ public final class HighWaterMark {
                   stateDirectory + "/" + DISK + HexFormat.of().toHexDigits(disk), new byte[0]);
               diskIsSaved = true;
             }
-            files.write(
-                location + ".new",
-                Wire.encode(Stored.class, new Stored(version, Stored.checkOf(version))));
+            files.write(location + ".new", Wire.encode(Stored.class, version));
             files.move(Map.of(location + ".new", location));
             writeProblem = "";
             scope.post(() -> saved = version);

@@ -112,6 +112,7 @@ public final class WorkerNode {
             settings.stateDirectory(),
             executors.processes(),
             highWaterMark.seen(),
+            highWaterMark.confirmed(),
             highWaterMark.disk(),
             executors.progress(),
             Stream.concat(copier.reports().stream(), store.missing().stream()).toList(),
@@ -123,7 +124,8 @@ public final class WorkerNode {
   }
 
   private void directed(Message.Directive directive) {
-    if (!heartbeats.isCurrent(directive) || !highWaterMark.advanceTo(directive.version())) {
+    if (!heartbeats.isCurrent(directive)
+        || !highWaterMark.advanceTo(directive.version(), directive.confirmed())) {
       return;
     }
     heartbeats.follow(directive);

@@ -79,6 +79,7 @@ class BrokenPathsTest {
             "",
             processes,
             new Message.MetadataVersion(1, 1, 1),
+            Message.MetadataVersion.NONE,
             0,
             List.of(progress),
             List.of(),

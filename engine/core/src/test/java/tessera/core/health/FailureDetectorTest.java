@@ -80,6 +80,7 @@ class FailureDetectorTest {
         "",
         Processes.NONE,
         new Message.MetadataVersion(1, 1, 1),
+        Message.MetadataVersion.NONE,
         0,
         List.of(),
         List.of(),

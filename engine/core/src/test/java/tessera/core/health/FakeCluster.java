@@ -110,6 +110,7 @@ public final class FakeCluster {
                     new Processes.Report(
                         JOB, 1, true, false, Optional.empty(), false, false, Optional.empty()))),
             new Message.MetadataVersion(1, 1, 1),
+            Message.MetadataVersion.NONE,
             0,
             List.of(progress),
             List.of(),

@@ -514,6 +514,8 @@ public final class Catalog {
       String name = version.info().name();
       if (Stream.of(recorded, intended).anyMatch(names -> names.keptNumber(name, id).isPresent())
           || keptInputs.uses(name, id)
+          // The store's records may still call it live, and nobody has asked for its loss.
+          || (unstored.contains(name) && (isTaken(name) || keptInputs.hasReplaced(name, version)))
           || id > recorded.lastVersion) {
         version.keptTick = now;
         version.usedTick = now;

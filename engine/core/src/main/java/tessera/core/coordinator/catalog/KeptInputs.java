@@ -402,6 +402,13 @@ public final class KeptInputs {
         .anyMatch(entry -> entry.live.containsValue(version) || entry.older.containsValue(version));
   }
 
+  /** Whether other pieces have taken the place of that version's, which were not just dropped. */
+  boolean hasReplaced(String name, TableVersion version) {
+    Map<String, Long> live = intended.of(name).live;
+    return live.getOrDefault(BASE, 0L) > version.id()
+        || version.pieces().keySet().stream().anyMatch(live::containsKey);
+  }
+
   /** Retires older pieces once the store has the live ones. */
   void forgetOlderPieces() {
     new TreeMap<>(intended.byName)
