@@ -114,13 +114,14 @@ final class NewApplication {
     List<String> addresses =
         IntStream.range(0, hosts.size()).mapToObj(id -> hosts.get(id) + ":" + (port + id)).toList();
     ClusterDirectory cluster = ClusterDirectory.create(directory, addresses, "", validity);
-    if (store.isPresent()) {
-      cluster =
-          cluster.withStore(store.get(), inheritance.map(it -> it.records().name()).orElse(""));
-    }
     if (inheritance.isPresent()) {
       // Containers whose NodeManager has died may still be running.
       inheritance.get().passTo(cluster.id());
+    }
+    // Only now, so that a cluster that names a store is known to have owned the records there.
+    if (store.isPresent()) {
+      cluster =
+          cluster.withStore(store.get(), inheritance.map(it -> it.records().name()).orElse(""));
     }
     stage(cluster, staging, validity);
     staging.save(spec);

@@ -170,6 +170,11 @@ public final class YarnCluster implements AutoCloseable {
           "%s has ended, and had no store; \"tessera yarn status\" says why, and \"tessera yarn down\" clears %s"
               .formatted(ended.id(), directory));
     }
+    if (hasLostStore(ended)) {
+      throw new IOException(
+          "%s has ended, and another cluster uses its store. Use that one; \"tessera yarn down\" clears %s, and leaves the store"
+              .formatted(ended.id(), directory));
+    }
     ClusterOptions chosen =
         options.workers > 0
             ? options
@@ -203,6 +208,16 @@ public final class YarnCluster implements AutoCloseable {
     return application.first().hasStore()
         ? Inheritance.find(Storage.files(), application.first().store().orElseThrow(), "")
         : Optional.empty();
+  }
+
+  /** Whether another cluster uses its store, as one does that was started from there. */
+  private boolean hasLostStore(Application application) throws IOException {
+    if (!ClusterDirectory.exists(directory) || !application.first().hasStore()) {
+      return false;
+    }
+    ClusterDirectory cluster = ClusterDirectory.open(directory);
+    return !cluster.store().isEmpty()
+        && Inheritance.isUsedBesides(cluster.id(), Storage.files(), cluster.store());
   }
 
   /** What the store has kept of an application that has ended. */
@@ -252,7 +267,8 @@ public final class YarnCluster implements AutoCloseable {
   }
 
   /**
-   * Ends the application, and deletes all that the cluster saved, its store included.
+   * Ends the application, and deletes all that the cluster saved, its store included unless another
+   * cluster uses that.
    *
    * @param discard whether to go ahead even if that includes tables, graphs or unfinished jobs
    */
@@ -262,15 +278,16 @@ public final class YarnCluster implements AutoCloseable {
     if (report.isEmpty()) {
       requireGone(application, discard);
     }
+    boolean mayGoOn = discard || hasLostStore(application);
     if (hasEnded(report)) {
-      List<String> stored = discard ? List.of() : storedData(application);
+      List<String> stored = mayGoOn ? List.of() : storedData(application);
       if (!stored.isEmpty()) {
         throw new IOException(
             "%s has ended, but its store has %s; \"tessera yarn up\" brings that back, and --discard deletes it"
                 .formatted(application.id(), String.join(", ", stored)));
       }
     } else {
-      if (!discard) {
+      if (!mayGoOn) {
         requireNothingSaved();
       }
       application.staging().requestStop();
@@ -483,8 +500,14 @@ public final class YarnCluster implements AutoCloseable {
         throw failure(e);
       }
     }
-    application.staging().delete();
-    application.first().delete();
+    if (hasLostStore(application)) {
+      progress.accept(
+          "Another cluster uses " + application.first().store().orElseThrow() + ", so that stays.");
+      application.staging().deleteAllButStore();
+    } else {
+      application.staging().delete();
+      application.first().delete();
+    }
     file.clear(application.id().toString());
   }
 
