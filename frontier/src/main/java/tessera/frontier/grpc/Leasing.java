@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.grpc.Context;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,13 +133,16 @@ final class Leasing {
       if (inTime.extended) {
         handout.extendedTokens.add(token);
       }
+      Terms terms = new Terms(token, inTime, handout);
       List<Integer> again = new ArrayList<>();
       for (int partition : candidates) {
         Leased answer = inTime.answers.get(partition);
         if (answer == null) {
           return handout;
         }
-        answer.urls().forEach(url -> crawler.accept(url, inTime.leaveByNanos));
+        for (int at = 0; at < answer.urls().size() && terms.hold(partition); at++) {
+          crawler.accept(answer.urls().get(at), terms.leaveByNanos);
+        }
         handout.queues += answer.queues();
         handout.outOfRoom |= answer.outOfRoom();
         noteNeed(wanted, partition, answer);
@@ -257,16 +262,54 @@ final class Leasing {
     private void giveBack(long token, List<Integer> owners) {
       Context.ROOT.run(() -> tell(owners, new Delivered(token, termMillis)));
     }
-
-    private void tell(List<Integer> owners, Command command) {
-      Map<Integer, Command> commands = new LinkedHashMap<>();
-      owners.forEach(partition -> commands.put(partition, command));
-      partitions.ask(commands, Done.class);
-    }
   }
 
   /** Answers that came before their grace ended; none if the call is to stop. */
   private record InTime(Map<Integer, Leased> answers, long leaveByNanos, boolean extended) {}
+
+  /** The leases of one round trip, while their URLs are passed on. A pause may outlast them. */
+  private final class Terms {
+    private final long token;
+    private final Handout handout;
+    private final Set<Integer> owners = new LinkedHashSet<>();
+    long leaveByNanos;
+
+    Terms(long token, InTime inTime, Handout handout) {
+      this.token = token;
+      this.handout = handout;
+      leaveByNanos = inTime.leaveByNanos;
+      inTime.answers.forEach(
+          (partition, answer) -> {
+            if (!answer.urls().isEmpty()) {
+              owners.add(partition);
+            }
+          });
+    }
+
+    /** Whether a partition's URLs would have their whole term from now. They all end together. */
+    boolean hold(int partition) {
+      for (long now; (now = nanoTime.getAsLong()) - leaveByNanos > 0 && !owners.isEmpty(); ) {
+        long patienceMillis = patienceMillis(handout.termMillis);
+        handout.extendedTokens.add(token);
+        Map<Integer, Done> extended =
+            tell(owners, new Extend(token, handout.termMillis, patienceMillis));
+        extended.forEach(
+            (owner, done) -> {
+              if (done.count() == 0) {
+                owners.remove(owner);
+              }
+            });
+        leaveByNanos = now + TimeUnit.MILLISECONDS.toNanos(patienceMillis);
+      }
+      return owners.contains(partition);
+    }
+  }
+
+  private Map<Integer, Done> tell(Collection<Integer> owners, Command command) {
+    Map<Integer, Command> commands = new LinkedHashMap<>();
+    owners.forEach(partition -> commands.put(partition, command));
+    return partitions.ask(commands, Done.class);
+  }
 
   private static long patienceMillis(long termMillis) {
     return Math.max(termMillis, LEAST_PATIENCE_MILLIS);
