@@ -2,12 +2,14 @@
 
 Date: 2027-01-10. Status: fixed.
 
-**Found by** an independent check of the clients, on 0.4.0. A standby's gateway was paused for three terms while it passed on an answer. It then sent thousands of that answer's URLs, which another crawler got at the same moment.
+**Found by** an independent check of the clients, on 0.4.0. A standby's gateway was paused for three terms while it passed on an answer. It then sent 98 to 532 of that answer's URLs, which another crawler got at the same moment.
 
 **Cause.** The time by which a URL must leave was checked only for those that had to wait for their crawler.
 
 **Fix.** It is checked before each URL. Once it has passed, the gateway has the leases extended, and leaves out the URLs of each partition that no longer has them. Dropping them all was rejected: on a merely busy gateway their queues would rest for a whole term.
 
+That alone did not help the case, whose 203 late URLs were already queued for the connection's thread. A reset would be queued behind them. So the connection is closed if it is about to flush while such URLs are queued. Checking at each write instead still let 128 through, which had been written and not flushed.
+
 **Test.** `PausedGatewayTest`, and the case of this name.
 
-**Cost.** A round trip for an answer that takes over a second to pass on. What the gateway had already given to its connection when it was paused still arrives late, as it would if the network held it. **Affected:** a URL could be fetched twice at once after a gateway's pause of over a term.
+**Cost.** A round trip for an answer that takes over a second to pass on. What the gateway had already given to its socket when it was paused still arrives late, as it would if the network held it. Such a pause may close a crawler's connection. **Affected:** a URL could be fetched twice at once after a gateway's pause of over a term.

@@ -3,8 +3,8 @@ package tessera.frontier.grpc;
 import io.grpc.Status;
 import io.grpc.netty.shaded.io.netty.buffer.ByteBufAllocatorMetric;
 import io.grpc.netty.shaded.io.netty.buffer.UnpooledByteBufAllocator;
+import io.grpc.netty.shaded.io.netty.channel.ChannelDuplexHandler;
 import io.grpc.netty.shaded.io.netty.channel.ChannelHandlerContext;
-import io.grpc.netty.shaded.io.netty.channel.ChannelInboundHandlerAdapter;
 import io.grpc.netty.shaded.io.netty.channel.ChannelOption;
 import io.grpc.netty.shaded.io.netty.channel.ChannelPipeline;
 import io.grpc.netty.shaded.io.netty.handler.codec.http2.Http2ConnectionHandler;
@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -28,8 +30,7 @@ import tessera.net.ConnectionLimiter;
  * has buffered, so each connection has an allocator of its own. That counts half-received messages,
  * messages not yet asked for, and unread answers alike. Each {@link OpenCall} adds its objects.
  */
-final class CrawlerConnection extends ChannelInboundHandlerAdapter
-    implements ConnectionLimiter.Connection {
+final class CrawlerConnection extends ChannelDuplexHandler implements ConnectionLimiter.Connection {
   private static final int MAX_CLUSTER_REQUESTS = 32;
 
   private final UnpooledByteBufAllocator buffers =
@@ -42,6 +43,11 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
 
   /** The flow control of all its {@code GetURLs} calls together. */
   final LeaseWindow leaseWindow = new LeaseWindow();
+
+  /** Its calls that have queued leased URLs. */
+  final Set<OpenCall> leasing = ConcurrentHashMap.newKeySet();
+
+  private long checkedNanos = System.nanoTime();
 
   private final InetSocketAddress remote;
   private final InetSocketAddress local;
@@ -76,6 +82,24 @@ final class CrawlerConnection extends ChannelInboundHandlerAdapter
   public void channelUnregistered(ChannelHandlerContext closed) {
     whenClosed.accept(this);
     closed.fireChannelUnregistered();
+  }
+
+  /**
+   * After a pause, URLs may be queued whose leases have ended. A reset of their call would only be
+   * queued behind them.
+   */
+  @Override
+  public void flush(ChannelHandlerContext first) {
+    long now = System.nanoTime();
+    if (now - checkedNanos > Leasing.QUICK_NANOS) {
+      checkedNanos = now;
+      if (leasing.stream().anyMatch(call -> call.holdsEndedLeases(now))) {
+        disconnect();
+      }
+    }
+    if (!disconnected) {
+      first.flush();
+    }
   }
 
   /** Runs on the event loop when HTTP/2 has begun, before any call. */

@@ -130,7 +130,7 @@ final class FrontierService extends URLFrontierGrpc.URLFrontierImplBase {
   private void lease(GetParams asked, StreamObserver<URLInfo> out) throws InterruptedException {
     Command.Wanted wanted = wanted(asked);
     OpenCall call = OpenCall.current();
-    LeaseWindow window = call.joinLeaseWindow();
+    LeaseWindow window = call.joinLeaseWindow(wanted.termMillis());
     int left = unsigned(asked.getMaxQueues(), Integer.MAX_VALUE);
     AtomicLong bytes = new AtomicLong();
     AtomicLong windowUsed = new AtomicLong();

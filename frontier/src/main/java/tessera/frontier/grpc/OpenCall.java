@@ -70,7 +70,11 @@ final class OpenCall implements Leasing.Outbox {
    */
   private @Nullable Thread watcher;
 
-  private long dropAtNanos;
+  private volatile long dropAtNanos;
+
+  /** The queued URLs' leases last for so long after that. */
+  private volatile long termNanos;
+
   private long emptiedNanos = System.nanoTime();
 
   private OpenCall(CrawlerConnection connection, Semaphore clusterBytes, ServerCall<?, ?> call) {
@@ -146,7 +150,8 @@ final class OpenCall implements Leasing.Outbox {
   /**
    * Makes this a call that leases URLs, and so holds up its connection's others while it is unread.
    */
-  synchronized LeaseWindow joinLeaseWindow() {
+  synchronized LeaseWindow joinLeaseWindow(long termMillis) {
+    termNanos = TimeUnit.MILLISECONDS.toNanos(termMillis);
     leases = true;
     return connection.leaseWindow;
   }
@@ -196,6 +201,7 @@ final class OpenCall implements Leasing.Outbox {
     }
     boolean sent = ended || call.isReady();
     if (sent) {
+      leaveLeasing();
       watcher = null;
       notifyAll();
     }
@@ -210,6 +216,9 @@ final class OpenCall implements Leasing.Outbox {
     if (call.isReady() || nanos - dropAtNanos < 0) {
       dropAtNanos = nanos;
     }
+    if (watcher == null && !ended) {
+      connection.leasing.add(this);
+    }
     send.run();
     if (watcher == null) {
       watcher = Thread.startVirtualThread(this::watch);
@@ -219,6 +228,17 @@ final class OpenCall implements Leasing.Outbox {
   @Override
   public synchronized void keepUntil(long nanos) {
     dropAtNanos = nanos - dropAtNanos > 0 ? nanos : dropAtNanos;
+  }
+
+  /** Takes no lock of this call's, since the event loop asks. */
+  boolean holdsEndedLeases(long nowNanos) {
+    return nowNanos - dropAtNanos > termNanos && !call.isReady();
+  }
+
+  private void leaveLeasing() {
+    if (!holdsEndedLeases(System.nanoTime())) {
+      connection.leasing.remove(this);
+    }
   }
 
   private synchronized void watch() {
@@ -281,6 +301,7 @@ final class OpenCall implements Leasing.Outbox {
   private synchronized void end() {
     hold(-heldBytes);
     ended = true;
+    leaveLeasing();
     connection.leaseWindow.setBlocked(this, false);
     notifyAll();
   }

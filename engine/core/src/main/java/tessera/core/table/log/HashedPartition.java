@@ -405,6 +405,14 @@ public final class HashedPartition extends LogPartition implements NumberPartiti
   }
 
   @Override
+  long wasteOfPending(TableMemory heap) {
+    LongMap greatest = puts;
+    return heap.wasteOf(updates.bytes(), width == 1 ? LogIndex.SHARDS : 1)
+        + heap.wasteOf(removals.bytes(), 1)
+        + (greatest == null ? 0 : heap.wasteOf(greatest.bytes(), 1));
+  }
+
+  @Override
   long growthBytes() {
     LongMap greatest = puts;
     long writes =

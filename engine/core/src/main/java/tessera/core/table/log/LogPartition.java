@@ -132,6 +132,9 @@ abstract sealed class LogPartition implements TablePartition
 
   abstract long pendingBytes();
 
+  /** See {@link TableMemory#wasteOf}. */
+  abstract long wasteOfPending(TableMemory heap);
+
   /** Roughly the most that the writes in memory would add to the map. */
   abstract long growthBytes();
 
@@ -363,9 +366,9 @@ abstract sealed class LogPartition implements TablePartition
     long bytes =
         bytes()
             + expectedBytes
-            + memory.wasteOf(pendingBytes())
+            + wasteOfPending(memory)
             // These arrays are of all sizes, so they waste half of the most.
-            + memory.wasteOf(frozen.indexBytes()) / 2
+            + memory.wasteOf(frozen.indexBytes(), LogIndex.SHARDS) / 2
             + frozen.log().pinnedBytes()
             + (frozen.log().isPinned() ? changed.bytes() : 0)
             + (flushedLog == null ? 0 : flushedLog.pinnedBytes());

@@ -223,6 +223,11 @@ public final class ObjectPartition<K, V> extends LogPartition {
   }
 
   @Override
+  long wasteOfPending(TableMemory heap) {
+    return heap.wasteOf(pendingBytes(), bins.length);
+  }
+
+  @Override
   long growthBytes() {
     long bytes = 0;
     for (WriteBuffer bin : bins) {

@@ -81,12 +81,11 @@ public final class TableMemory {
   }
 
   /**
-   * The most that the heap loses beside so many bytes that lie in one array for each shard. An
-   * array of half a region or more takes whole regions, so one of a power of two bytes may take
-   * twice its size.
+   * The most that the heap loses beside so many bytes that lie in so many arrays. An array of half
+   * a region or more takes whole regions, so one of a power of two bytes may take twice its size.
    */
-  long wasteOf(long bytes) {
-    long most = LogIndex.SHARDS * regionBytes;
+  long wasteOf(long bytes, int arrays) {
+    long most = arrays * regionBytes;
     // Shards double one by one, so some are that large while their mean is half as much.
     return bytes < most / 4 ? 0 : Math.min(bytes, most);
   }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Codec;
 import tessera.api.Lifetime;
 import tessera.api.Merge;
@@ -639,6 +640,24 @@ class SpillTest {
 
     assertThat(most).isLessThan(limit + limit / 2);
     assertThat(all).allMatch(each -> each.partition().size() == keys);
+  }
+
+  /** Each partition's map is just over half a region of the heap, and so takes a whole one. */
+  @ParameterizedTest
+  @ValueSource(ints = {WriteBuffer.PUT, WriteBuffer.REMOVE})
+  void pendingWritesCountAsTheRegionsThatTheyTake(int operation) {
+    TableMemory memory = limitedTo(16 << 20);
+    for (int partition = 0; partition < 20; partition++) {
+      Numbers numbers = new Numbers(1, Lifetime.JOB, memory);
+      for (int key = 0;
+          numbers.partition().pendingBytes() < 1 << 19 && disk.writtenBytes == 0;
+          key++) {
+        numbers.write(operation, key, 1);
+      }
+      IntStream.range(0, 2000).forEach(_ -> numbers.write(operation, 0, 1));
+    }
+
+    assertThat(disk.writtenBytes).isPositive();
   }
 
   @Test
