@@ -1,6 +1,8 @@
 # On three workers, publishing waits for a full disk
 
-Date: 2027-01-06. Status: open.
+Date: 2027-01-06. Status: fixed, wherever a controller has a disk of its own.
+
+That controller now takes the copy, by [the one count](../../decisions/one-count-of-copies.md); `LostWorkersTest.tableIsPublishedOnThreeDisksThoughOneWorkersDiskFails` shows it. With three disks in all, what follows still holds.
 
 **Found by** a tester of [the fix that caused it](one-copy-on-four-workers.md), as `publishing-waits-for-a-left-out-full-disk`. The job leaves the full worker out, and then waits for its disk. 13fc7636 finished.
 

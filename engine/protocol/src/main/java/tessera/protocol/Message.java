@@ -252,6 +252,8 @@ public sealed interface Message {
       FAILED,
       /** Of no task: the worker lacks a file that it is to keep. The problem is its file's name. */
       MISSING,
+      /** Of no task: its process has yet to look for its files, or lacks more than it reports. */
+      UNLISTED,
       /** Of no task: the worker's disk cannot be read at all, so none of its copies counts. */
       DISK_UNREADABLE
     }

@@ -13,6 +13,7 @@ import tessera.simulation.invariant.JobsFinish;
 import tessera.simulation.invariant.LostCopiesAreMadeAgain;
 import tessera.simulation.invariant.NothingReportsAViolation;
 import tessera.simulation.invariant.OldCheckpointFilesAreRemoved;
+import tessera.simulation.invariant.OnlyADrainLowersCopies;
 import tessera.simulation.invariant.SavedMeansDurable;
 import tessera.simulation.invariant.TemporaryFilesAreRemoved;
 import tessera.simulation.workload.Workload;
@@ -39,6 +40,7 @@ final class FailureChecker {
     this.damage = damage;
     world = cluster.world();
     saved = new SavedMeansDurable(cluster, damage);
+    var _ = new OnlyADrainLowersCopies(cluster, damage);
     jobsFinish = new JobsFinish(world);
     standIns = new ControllersOnlyStandIn(cluster);
     var epochs = new EpochsStartFromOneRecord(cluster);

@@ -102,6 +102,7 @@ class BackupCommandsTest extends ServingCluster {
   @Test
   void restoreGivesUpIfTooFewDisksCanBeRead() {
     terminal.backUp();
+    cluster.controllers().forEach(each -> each.colocateWith(cluster.workers().getLast()));
     var _ = cluster.workers().getFirst().disk().health().takeDown();
     world.eventQueue().runFor(10 * SECOND);
     var settings = new BackupClient.JobSettings(1, "", Optional.empty(), Optional.empty(), "");

@@ -128,7 +128,7 @@ public class CopiesTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void publishingBesideALostWorkerDoesWithoutAControllerThatTakesNoCopy(boolean hangs) {
+  void publishingBesideALostWorkerFailsWithoutAThirdDiskAndCanBeResumed(boolean hangs) {
     start(3, 0, 0);
     if (hangs) {
       cluster.controllers().getFirst().disk().health().stallUnder(FILES, FOR_GOOD);
@@ -137,9 +137,15 @@ public class CopiesTest {
     }
     loseThirdWorker();
 
-    publish();
+    submit(PUBLISHER, List.of("--publish=table"), "", 0);
+    world.eventQueue().runUntil(() -> job.state().stopped(), 5 * PATIENCE);
 
-    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 2);
+    assertThat(job.failure().orElseThrow().message()).contains("waiting for worker-2");
+    assertThat(((Reply.Tables) ask(new Request.ListTables())).tables()).isEmpty();
+    cluster.start(worker(2));
+    job.resume();
+    await(() -> job.state() == JobState.DONE);
+    assertThat(holdersOf("table-manifest-")).allMatch(holders -> holders.size() == 3);
   }
 
   private void publishBesideALostWorker() {
@@ -159,6 +165,7 @@ public class CopiesTest {
   @Test
   void publishingWaitsForAThirdDiskAndStatusSaysWhy() {
     start(2, 1, 0);
+    leaveNoRoomOnTheController();
     Runnable freeSpace = worker(2).disk().health().fill();
 
     submit(PUBLISHER, List.of("--publish=table"), "", 0);
@@ -175,6 +182,7 @@ public class CopiesTest {
   @ValueSource(booleans = {false, true})
   void publishingBesideAFullDiskEndsOnceItIsDrainedOrAnyOtherWorkerJoins(boolean drained) {
     start(2, 1, 0);
+    leaveNoRoomOnTheController();
     var _ = worker(2).disk().health().fill();
     submit(PUBLISHER, List.of("--publish=table"), "", 0);
     world.eventQueue().runFor(30 * SECOND);
@@ -193,6 +201,7 @@ public class CopiesTest {
   @Test
   void nothingIsAcknowledgedWhileTheThirdDiskIsFullAndItsAttemptsLeaveNothingBehind() {
     start(2, 1, 0);
+    leaveNoRoomOnTheController();
     serve("");
     Runnable freeSpace = worker(2).disk().health().fill();
     int files = worker(0).disk().filesUnder(FILES).size();
@@ -614,6 +623,7 @@ public class CopiesTest {
   @Test
   public void drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts() {
     start(4, 0, 0);
+    leaveNoRoomOnTheController();
     publish();
     world.eventQueue().runFor(2 * SECOND);
     List<Reply> replies = new ArrayList<>();
@@ -707,6 +717,7 @@ public class CopiesTest {
   void servingJobGoesOnWhenTheThirdDiskRecoversBesideOneThatStillHangs(
       int stays, int recovers, String fate) {
     start(4, 0, 0);
+    leaveNoRoomOnTheController();
     serve("");
     List<Reply> replies = new ArrayList<>();
 
@@ -775,6 +786,7 @@ public class CopiesTest {
   @Test
   void copiesOnADeadDiskAreNotListedAndStatusNamesIt() {
     start(3, 0, 0);
+    leaveNoRoomOnTheController();
     publish();
     world.eventQueue().runFor(30 * SECOND);
 
@@ -865,6 +877,7 @@ public class CopiesTest {
   @Test
   void publishingFailsOnceADiskHasStayedFullAndCanBeResumed() {
     start(2, 1, 0);
+    leaveNoRoomOnTheController();
     Runnable freeSpace = worker(2).disk().health().fill();
     submit(PUBLISHER, List.of("--publish=table"), "", 0);
     world.eventQueue().runUntil(() -> job.state().stopped(), 2 * PATIENCE);

@@ -6,6 +6,7 @@ import static tessera.testkit.world.EventQueue.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,12 +46,23 @@ final class CountersCluster implements AutoCloseable {
   }
 
   CountersCluster(long seed, int controllers, int workers, int keysPerUpdate) {
+    this(seed, controllers, workers, keysPerUpdate, _ -> {});
+  }
+
+  /** The action is given the cluster before anything has happened in it. */
+  CountersCluster(long seed, int controllers, int workers, Consumer<Cluster> watch) {
+    this(seed, controllers, workers, 20, watch);
+  }
+
+  private CountersCluster(
+      long seed, int controllers, int workers, int keysPerUpdate, Consumer<Cluster> watch) {
     this.keysPerUpdate = keysPerUpdate;
     world = new World(new SeededRandom(seed), Latencies.USUAL);
     cluster =
         new Cluster(
             world,
             new ClusterShape(controllers, workers, 1, 0, 2 * SECOND, ShuffleSettings.DEFAULT));
+    watch.accept(cluster);
     client = new SimulatedClient(cluster, "client", 2 * SECOND);
     cluster.offer("job", Counters::new);
     var job =

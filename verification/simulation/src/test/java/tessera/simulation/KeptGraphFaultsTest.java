@@ -97,6 +97,7 @@ class KeptGraphFaultsTest {
   void changeForWhichDisksLackRoomSaysSoAndLeavesTheOldGraph(int full) {
     try (KeptGraphs graphs = withColumns(0, "")) {
       Submission job = graphs.start(CHANGES.get(2));
+      graphs.cluster.controllers().forEach(each -> each.disk().health().setFreeBytes(0));
       List<Runnable> repairs = new ArrayList<>();
       graphs.world.addObserver(
           new Observer() {

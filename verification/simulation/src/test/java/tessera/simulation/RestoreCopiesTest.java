@@ -83,7 +83,7 @@ class RestoreCopiesTest {
 
   @ParameterizedTest
   @CsvSource({"table, true", "counters, true", "table, false", "counters, false"})
-  void controllerWithRoomTakesTheCopyOfALostWorker(String name, boolean hasRoom) {
+  void restoreWaitsUntilAControllerHasTakenTheCopyOfALostWorker(String name, boolean hasRoom) {
     Site site = new Site(3);
     try (World world = site.world) {
       world.eventQueue().runFor(60 * SECOND);
@@ -91,15 +91,31 @@ class RestoreCopiesTest {
       Machine controller = site.cluster.controllers().getFirst();
       if (!hasRoom) {
         controller.disk().health().setFreeBytes(200 << 20);
+        world
+            .eventQueue()
+            .after(90 * SECOND, () -> controller.disk().health().setFreeBytes(1 << 30));
       }
 
       Manifest restored = restore(name, site);
 
       assertThat(restored.files())
           .isNotEmpty()
-          .allSatisfy(file -> assertThat(file.holders()).hasSize(hasRoom ? 3 : 2));
+          .allSatisfy(file -> assertThat(file.holders()).hasSize(3));
       world.eventQueue().runFor(PATIENCE);
-      assertThat(CountersCluster.filesOn(controller).isEmpty()).isEqualTo(!hasRoom);
+      assertThat(CountersCluster.filesOn(controller)).isNotEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"table", "counters"})
+  void controllerTakesTheCopyOfAFullDisk(String name) {
+    Site site = new Site(3);
+    try (World _ = site.world) {
+      var _ = site.cluster.workers().getLast().disk().health().fill();
+
+      assertThat(restore(name, site).files())
+          .isNotEmpty()
+          .allSatisfy(file -> assertThat(file.holders()).hasSize(3));
     }
   }
 

@@ -133,6 +133,7 @@ class SavedDataTest {
   @ValueSource(booleans = {false, true})
   void noCheckpointBuildsOnARepairThatMadeOnlyTwoCopies(boolean beginsBeforeTheRepair) {
     start(3);
+    leaveNoRoomOnTheControllers();
     worker(1).disk().erase();
     worker(2).disk().erase();
     Runnable freeSpace = worker(2).disk().health().fill();
@@ -277,6 +278,7 @@ class SavedDataTest {
   @Test
   void fullDiskAmongThreeDelaysSavingUntilThatWorkerIsDrained() {
     start(3);
+    leaveNoRoomOnTheControllers();
     var _ = worker(1).disk().health().fill();
     List<Reply> replies = new ArrayList<>();
     client.ask(updates(), replies::add);
@@ -302,8 +304,9 @@ class SavedDataTest {
   }
 
   @Test
-  void hungDiskAmongThreeIsNamedAndDelaysSavingUntilThatWorkerIsDrained() {
+  void hungDiskAmongThreeIsNamedAndDelaysSavingUntilAControllerHasRoom() {
     start(4);
+    leaveNoRoomOnTheControllers();
     worker(1).disk().health().stall(10 * PATIENCE);
     updateEveryKey(SECOND);
     assertThat(job.events()).noneMatch(event -> event.kind().equals("fault"));
@@ -317,6 +320,7 @@ class SavedDataTest {
 
     assertThat(ask(drain(worker(1)))).isInstanceOf(Reply.Accepted.class);
     worker(1).kill();
+    cluster.controllers().forEach(each -> each.disk().health().setFreeBytes(Long.MAX_VALUE));
     await(() -> !replies.isEmpty(), PATIENCE);
     checkCounts();
   }
@@ -464,6 +468,10 @@ class SavedDataTest {
     client.ask(request, replies::add);
     await(() -> !replies.isEmpty(), withinNanos);
     return replies.getFirst();
+  }
+
+  private void leaveNoRoomOnTheControllers() {
+    cluster.controllers().forEach(each -> each.disk().health().setFreeBytes(0));
   }
 
   private void await(BooleanSupplier condition, long withinNanos) {

@@ -14,11 +14,12 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.TableReply;
 import tessera.core.store.Holders;
-import tessera.core.store.Manifest;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.SeededRandom;
 
-/** While one of three workers is away, a controller's disk takes the third copy of new updates. */
+/**
+ * While one of three workers is away, or cannot write, a controller's disk takes the third copy.
+ */
 class ThirdCopyTest {
   @AutoClose private CountersCluster counters;
 
@@ -38,18 +39,49 @@ class ThirdCopyTest {
   }
 
   @Test
-  void olderFilesStayOffTheController() {
+  void updateSurvivesTwoMoreDisksThoughTheAbsentWorkersIsGoneToo() {
     counters = new CountersCluster(1, 3, 3);
     counters.update(5);
-    List<Manifest.SavedFile> older = counters.files();
-
     counters.worker(2).cutPower();
-    counters.update(3);
-    counters.runFor(60);
 
-    assertThat(counters.files()).containsAnyElementsOf(older);
-    assertThat(counters.files()).allMatch(file -> file.holders().size() == 3);
-    assertThat(onControllers()).isNotEmpty();
+    counters.update(1);
+
+    counters.loseDisks(counters.cluster.workers());
+    counters.requireEveryUpdate();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"full", "hung"})
+  void controllerStandsInForALiveWorkerWhoseDiskFails(String fate) {
+    counters = new CountersCluster(1, 1, 3);
+    var disk = counters.worker(2).disk().health();
+    Runnable mend = fate.equals("full") ? disk.fill() : () -> {};
+    disk.stall(fate.equals("hung") ? 100_000_000_000L : 0);
+
+    for (int second = 0; second < 90; second++) {
+      assertThat(counters.secondsOf(() -> counters.update(1))).isLessThan(15);
+      assertThat(counters.files()).allMatch(file -> file.holders().size() == 3);
+      counters.runFor(1);
+    }
+
+    mend.run();
+    counters.await(() -> onControllers().isEmpty());
+    counters.loseDisks(List.of(counters.worker(0), counters.worker(1)));
+    counters.requireEveryUpdate();
+  }
+
+  @Test
+  void clusterWhoseOnlyOtherMachineHasDiedIsNotTakenForOneMachine() {
+    counters = new CountersCluster(1, 1, 3);
+    Machine controller = counters.cluster.controllers().getFirst();
+    List.of(controller, counters.worker(1)).forEach(it -> it.colocateWith(counters.worker(0)));
+    counters.runFor(2);
+    counters.worker(2).cutPower();
+    controller.kill();
+    counters.cluster.start(controller);
+
+    requireThatOnlyReadsGoOn(
+        counters.beginUpdate(), () -> counters.cluster.start(counters.worker(2)));
   }
 
   @ParameterizedTest
@@ -166,8 +198,9 @@ class ThirdCopyTest {
   }
 
   @Test
-  void readsGoOnWhileAWorkersDiskIsFull() {
+  void readsGoOnWhileAWorkersDiskIsFullAndNoControllerHasRoom() {
     counters = new CountersCluster(1, 1, 3);
+    counters.cluster.controllers().getFirst().disk().health().setFreeBytes(0);
     Runnable freeSpace = counters.worker(2).disk().health().fill();
 
     requireThatOnlyReadsGoOn(counters.beginUpdate(), freeSpace);

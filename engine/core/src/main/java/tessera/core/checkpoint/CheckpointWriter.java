@@ -39,8 +39,8 @@ import tessera.protocol.spi.Scheduler;
  * extra byte, and the report names only holders that have synced. The writer's own disk is a holder
  * like any other. If there is no spare, the attempt ends, and the next has fewer stripes. If there
  * is no spare and no stripe to drop, it leaves the copy of a stuck holder to the leader, provided
- * that a worker outside the epoch can take it. Otherwise it goes on waiting until a new attempt
- * could do without that holder, and looks again whenever the wait has doubled. {@code
+ * that a disk outside the epoch can take it. Otherwise it goes on waiting until a new attempt could
+ * do without that holder, and looks again whenever the wait has doubled. {@code
  * verification/faults/model/hedging.pml} checks these rules.
  */
 final class CheckpointWriter {

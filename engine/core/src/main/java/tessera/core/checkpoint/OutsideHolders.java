@@ -11,8 +11,8 @@ import tessera.protocol.Reply;
 import tessera.protocol.Request.AppendRange;
 
 /**
- * The workers outside an epoch that the leader has offered as holders. It has them copy files from
- * a member's disk, so a writer sends them a file itself only if no member can take it. As holders
+ * The disks outside an epoch that the leader has offered as holders. It has them copy files from a
+ * member's disk, so a writer sends a worker a file itself only if no member can take it. As holders
  * they are numbered after the members. Runs on the event loop, but any thread may look them up.
  */
 final class OutsideHolders {

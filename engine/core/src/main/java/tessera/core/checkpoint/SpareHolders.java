@@ -12,6 +12,7 @@ import tessera.core.checkpoint.UploadChannel.Upload;
 import tessera.core.health.Backoff;
 import tessera.core.shuffle.EpochContext;
 import tessera.core.shuffle.Grid;
+import tessera.core.store.Holders;
 import tessera.core.store.ReplicaSet;
 import tessera.protocol.EpochPlan;
 import tessera.protocol.Member;
@@ -64,7 +65,7 @@ final class SpareHolders {
 
   /**
    * The holders of the next file. An avoided holder that has no replacement still gets its full
-   * copy, unless it is stuck and a worker outside the epoch can take that. It does lose its stripe,
+   * copy, unless it is stuck and a disk outside the epoch can take that. It does lose its stripe,
    * because a file with fewer stripes is just as safe.
    */
   ReplicaSet place(boolean mayStripe) {
@@ -123,6 +124,7 @@ final class SpareHolders {
   private Optional<Integer> outsider(List<Integer> excluded) {
     return outside.offered().stream()
         .filter(each -> workersDisks && !excluded.contains(each) && !isStuck(each))
+        .filter(each -> !Holders.isController(outside.workerOf(each)))
         .findFirst();
   }
 

@@ -136,7 +136,9 @@ final class Drains {
     Optional<Member> worker =
         failureDetector.workers().stream().filter(each -> each.name().equals(name)).findFirst();
     worker.ifPresent(this::add);
-    if (worker.isEmpty() && store.isLost(name)) {
+    // One that died during its drain had left the membership already, and so was never lost.
+    boolean wasDrained = drained.stream().anyMatch(each -> each.name().equals(name));
+    if (worker.isEmpty() && (store.isLost(name) || (wasDrained && store.isLongGone(name)))) {
       drainLost(name, client);
     } else if (worker.isEmpty()) {
       String message =

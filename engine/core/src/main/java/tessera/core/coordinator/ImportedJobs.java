@@ -44,6 +44,7 @@ final class ImportedJobs {
       } else if (copy.isEmpty()
           && job.savesInput()
           && job.fromBackup.get().isEmpty()
+          && job.givenStore.get().isEmpty()
           && Term.of(job.id) >= imported.sinceTerm()) {
         // It has confirmed nothing, so it begins again, as a batch job would by itself.
         Term.Changes changes = new Term.Changes();

@@ -158,7 +158,7 @@ final class Leader {
       StoreUpgrade.run(term, environment.scheduler());
       drains.inherit();
       store.setFork(term.fork());
-      store.setGate(term.gate());
+      store.setGate(term.gate(), term.version().author());
       store.inheritCopies(
           term.inheritedUnder(StoreCopy.KEY, StoreCopy.Recorded.class),
           this::recordStoreCopy,

@@ -114,6 +114,11 @@ final class Restore extends BackupOperation {
     }
     otherBytes = encoded.length - (int) history.bytes();
     dataset = store.create();
+    if (backup.subject() instanceof BackupContents.Job job
+        ? StoreLayout.checkpointOf(job.spec()).isPresent()
+        : !request.store().isEmpty()) {
+      dataset.expectStore();
+    }
     standIns = new StandInCopies(dataset);
     Place destination =
         backup.subject() instanceof BackupContents.Job job
@@ -183,15 +188,15 @@ final class Restore extends BackupOperation {
 
   /** What may be recorded, once the workers have it, and its store too if it has one. */
   private Optional<Manifest> stored() {
-    Optional<Manifest> saved = copies.result(dataset.id());
+    Optional<Manifest> saved = standIns.addTo(copies.result(dataset.id()));
     if (backup.subject() instanceof BackupContents.Job job) {
       Optional<String> directory =
           StoreLayout.checkpointOf(job.spec()).filter(_ -> backup.data().isPresent());
       return directory.isEmpty()
-          ? standIns.addTo(saved)
+          ? saved
           : saved.filter(it -> copyToStore(it, directory.get(), job.spec().volumes()));
     } else if (request.store().isEmpty()) {
-      return standIns.addTo(saved);
+      return saved;
     }
     String directory = new StoreLayout(request.store(), origin()).kept(dataset.id());
     return saved.filter(it -> copyToStore(it, directory, request.volumes()));
@@ -291,6 +296,7 @@ final class Restore extends BackupOperation {
   String problem() {
     return lackOfWorkers()
         .or(() -> dataset.storeCopy().filter(StoreCopy::isStalled).map(StoreCopy::describeWait))
+        .or(standIns::problem)
         .or(() -> pathCheck.flatMap(PathCheck::delay))
         .orElseGet(() -> outage.isEmpty() ? copies.problem() : outage);
   }

@@ -168,6 +168,9 @@ public final class JobMetadata {
   /** The job began with the backup of one that served, whatever its own code does. */
   public record FromBackup() {}
 
+  /** Marks a job that got its store only later, and so may have confirmed what is not there. */
+  public record GivenStore() {}
+
   /**
    * The encoded attempts that count against the job until it gets beyond this round, this much of
    * its load or so many parts of its output. Another build gives it a fresh start.
@@ -214,6 +217,7 @@ public final class JobMetadata {
   public final MetadataEntry<Partitions> keptPartitions;
 
   public final MetadataEntry<FromBackup> fromBackup;
+  public final MetadataEntry<GivenStore> givenStore;
   public final MetadataEntry<FailedAttempts> failedAttempts;
 
   public final EventLog events;
@@ -244,6 +248,7 @@ public final class JobMetadata {
     hadAllCopies = term.inherited(ALL_COPIES + id, byte[].class).isPresent();
     mostRoom = new MetadataEntry<>(term, "room-" + id, MostRoom.class);
     fromBackup = new MetadataEntry<>(term, "from-backup-" + id, FromBackup.class);
+    givenStore = new MetadataEntry<>(term, "late-store-" + id, GivenStore.class);
     failedAttempts = new MetadataEntry<>(term, "attempts-" + id, FailedAttempts.class);
     historyPages = new HistoryPages(term, "history-" + id + "-");
     listing = new RecordedListing(term, id);
@@ -437,6 +442,7 @@ public final class JobMetadata {
             unstoredKeys,
             publication,
             fromBackup,
+            givenStore,
             failedAttempts)
         .forEach(entry -> entry.clear(changes));
     historyPages.retain(List.of(), changes);

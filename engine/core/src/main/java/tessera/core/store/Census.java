@@ -46,6 +46,7 @@ final class Census {
 
   private static Disks disksOf(Store store, Map<String, Member> live) {
     Map<String, Disk> disks = new HashMap<>();
+    store.membership.givenUp().forEach(name -> disks.put(name, Disk.GIVEN_UP));
     store.membership.recent().forEach(name -> disks.put(name, Disk.AWAY));
     for (Member worker : store.failureDetector.workers()) {
       live.put(worker.name(), worker);
@@ -57,12 +58,18 @@ final class Census {
           controller.name(),
           new Disk(Disks.Kind.CONTROLLER, stateOf(store, controller), Departure.NONE, false));
     }
-    return new Disks(
-        disks, store.membership.copies(), store.membership.recentCopies(), store.standIns().size());
+    int copies = store.membership.copies();
+    Disks workers = new Disks(disks, copies, 0);
+    return workers.writableWorkers() < ReplicaSet.COPIES
+        ? new Disks(disks, copies, store.standIns().size())
+        : workers;
   }
 
   private static Disks.State stateOf(Store store, Member holder) {
-    return store.canHold(holder) ? Disks.State.READABLE : Disks.State.UNREADABLE;
+    if (!store.canHold(holder)) {
+      return Disks.State.UNREADABLE;
+    }
+    return store.takesWrites(holder) ? Disks.State.SOUND : Disks.State.UNWRITABLE;
   }
 
   private static Disk diskOf(Store store, Member worker) {
@@ -110,10 +117,11 @@ final class Census {
   private FileCopies.Copy copyOn(String holder, SavedFileName file) {
     Disk disk = disks.of(holder);
     Member process = live.get(holder);
+    if (process == null) {
+      return new FileCopies.Copy(holder, disk, Presence.UNKNOWN);
+    }
     Presence presence =
-        process == null || disk.state() == Disks.State.UNREADABLE
-            ? Presence.UNKNOWN
-            : dataset.repair.presence(process, file);
+        store.canHold(process) ? dataset.repair.presence(process, file) : Presence.UNANSWERED;
     return new FileCopies.Copy(holder, disk, presence);
   }
 

@@ -63,7 +63,7 @@ final class CopyScheduler {
 
   private static final int MAX_DOUBLINGS = 5;
 
-  /** The doubt about a controller, which gets a copy only if all the workers are too few. */
+  /** The doubt about a controller, which gets a copy only if too few workers take writes. */
   private static final int LAST_RESORT = 1 << 20;
 
   /**
@@ -284,9 +284,12 @@ final class CopyScheduler {
     private int lateAttempts;
     private long notBeforeTick;
     private boolean keepsOffsets;
+    private boolean takesStandIns;
+    private boolean hasStandIns;
     private int failedReads;
     private int failedWrites;
     private String problem = "";
+    private boolean isControllersProblem;
 
     Copy(Kind kind, Place from, List<Source> sources, Place to, Consumer<Copy> onChange) {
       this.kind = kind;
@@ -339,16 +342,18 @@ final class CopyScheduler {
       }
     }
 
-    /** These workers, and so many of the controllers that could stand in for others. */
-    List<Member> withStandIns(List<Member> workers, int standIns) {
-      return standIns == 0
-          ? workers
-          : Stream.concat(
+    /** These workers, and the controllers that must stand in for others. */
+    List<Member> withStandIns(List<Member> workers, Safety safety) {
+      takesStandIns = safety.takesStandIns();
+      hasStandIns = safety.standIns() > 0;
+      return hasStandIns
+          ? Stream.concat(
                   workers.stream(),
                   bestFirst(store.standIns()).stream()
                       .sorted(Comparator.comparingInt(this::doubt))
-                      .limit(standIns))
-              .toList();
+                      .limit(safety.standIns()))
+              .toList()
+          : workers;
     }
 
     /**
@@ -393,7 +398,9 @@ final class CopyScheduler {
     }
 
     private int doubt(Member worker) {
-      return (Holders.isController(worker) ? LAST_RESORT : 0)
+      // A worker that cannot write takes turns with the controllers, which may have no room.
+      boolean isLast = Holders.isController(worker) || (hasStandIns && !store.takesWrites(worker));
+      return (isLast ? LAST_RESORT : 0)
           + 2 * failures.getOrDefault(worker, 0)
           + (isShunned(queueOf(worker, queueKey)) ? 4 : 0)
           + (store.health.shouldStorageAvoid(worker) ? 1 : 0)
@@ -431,14 +438,25 @@ final class CopyScheduler {
 
     private boolean hasAlternativeTo(List<Member> late) {
       int worst = late.stream().mapToInt(this::doubt).max().orElseThrow();
-      return (late.stream().allMatch(Holders::isController) ? store.standIns() : store.staying())
-          .stream().anyMatch(each -> !targets.contains(each) && doubt(each) <= worst + 1);
+      boolean areControllers = late.stream().allMatch(Holders::isController);
+      return (areControllers ? store.standIns() : store.staying())
+              .stream().anyMatch(each -> !targets.contains(each) && doubt(each) <= worst + 1)
+          || (!areControllers && isStuck(late) && !targets.containsAll(store.standIns()));
+    }
+
+    /** Whether a controller would do better: one worker is late, and not for a slow source. */
+    private boolean isStuck(List<Member> late) {
+      return takesStandIns
+          && late.size() == 1
+          && isLate(queueOf(late.getFirst(), queueKey).progressTick, bytes / DISK_BYTES_PER_TICK);
     }
 
     private void blame(Member target) {
       distrust(target);
       if (!kind.isTransfer()) {
-        store.health.copyFailed(target);
+        store.copyFailed(target);
+        problem = target.name() + " is slow to write a copy";
+        isControllersProblem = Holders.isController(target);
       }
     }
 
@@ -497,6 +515,10 @@ final class CopyScheduler {
     /** The latest failure, unless a target has succeeded since; or empty. */
     String problem() {
       return problem;
+    }
+
+    boolean isControllersProblem() {
+      return isControllersProblem;
     }
 
     Manifest.Relocation relocation() {
@@ -583,6 +605,7 @@ final class CopyScheduler {
         return;
       }
       problem = target.name() + " cannot copy a file: " + report.problem();
+      isControllersProblem = Holders.isController(target);
       LOG.warn(problem);
       if (report.outcome() == Outcome.UNREADABLE && overtaken.contains(target)) {
         // A new attempt would undo the other's work, and crowd this one out again. Its task has
@@ -596,8 +619,10 @@ final class CopyScheduler {
         failedReads++;
       } else if (!kind.isTransfer() && kind != Kind.SPARE) {
         // A transfer's failure may be that of the shared storage, and a spare copy needs more room.
-        store.health.copyFailed(target);
+        store.copyFailed(target);
         failedWrites++;
+      } else if (kind.isTransfer() && !to.isShared()) {
+        store.refusedCopy(target);
       }
       distrust(target);
       notBeforeTick = store.clock.now() + kind.retryTicks;

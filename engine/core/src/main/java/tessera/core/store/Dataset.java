@@ -10,11 +10,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.RecordGate;
+import tessera.core.store.FileCopies.Presence;
 import tessera.protocol.Member;
 import tessera.protocol.Message;
 import tessera.protocol.SavedFileName;
@@ -36,7 +38,9 @@ import tessera.protocol.Volumes;
  * <ul>
  *   <li>the files of the recorded manifest, of those that are being recorded, and of pinned ones;
  *   <li>the copies that {@link Repair}, {@link SpareCopies} or a {@link TopUp} is making;
- *   <li>all files from the stamp of a write that is under way.
+ *   <li>all files from the stamp of a write that is under way;
+ *   <li>what the records in the cluster's store may still name, since lost controllers go back to
+ *       those; unless it can be computed again, or they name a copy of it in a store too.
  * </ul>
  *
  * <p>Workers are told this as "of the names before stamp S, keep only these". That is safe however
@@ -75,6 +79,11 @@ public final class Dataset {
     /** A manifest has been recorded, or a copy of one in the store. */
     default void copiesChanged() {}
 
+    /** Makes a store its own, and returns the directory for its copy there. */
+    default String takeStore(StoreLayout offered, long dataset) {
+      return offered.kept(dataset);
+    }
+
     /** Has the dataset {@link #record} a manifest with these files in place of their sources. */
     void relocate(List<Manifest.Relocation> relocations);
   }
@@ -98,7 +107,12 @@ public final class Dataset {
   /** In the order of their writes. An empty one erases the manifest. */
   private final Deque<Optional<Manifest>> recording = new ArrayDeque<>();
 
+  /** Files that a write has given up, until the cluster's store has that write. */
+  private record Superseded(List<Manifest.SavedFile> files, long tick) {}
+
+  private final Deque<Superseded> superseded = new ArrayDeque<>();
   private final Map<Object, Manifest> pinned = new LinkedHashMap<>();
+  private boolean expectsStore;
   private OptionalLong writingFrom = OptionalLong.empty();
   private long deletableBefore;
   private Optional<TopUp> topUp = Optional.empty();
@@ -184,6 +198,25 @@ public final class Dataset {
         .filter(above -> above.byDirectory().containsKey(StoreLayout.storeOf(directory)));
   }
 
+  /** It is staged, and will be confirmed only once a store has it, which counts as a disk. */
+  public void expectStore() {
+    expectsStore = true;
+  }
+
+  /** Whether it cannot be computed again, and is only on the workers. */
+  boolean lacksStore() {
+    return storeCopies.isEmpty()
+        && jarIsSafe
+        && !isRecomputable()
+        && ownerForRepair().isPresent()
+        && recorded.stream().flatMap(it -> it.files().stream()).anyMatch(it -> !it.isShared());
+  }
+
+  void giveStore(StoreLayout layout, Volumes volumes) {
+    addCopy(owner.orElseThrow().takeStore(layout, id), volumes);
+    storeCopies.getFirst().remakeParent();
+  }
+
   /** The same for a staged dataset, beginning with the manifest that it is to be adopted with. */
   public StoreCopy copyTo(String directory, Volumes volumes, Manifest durable) {
     staged = Optional.of(durable);
@@ -232,7 +265,7 @@ public final class Dataset {
     }
     return storeCopy()
         .map(StoreCopy::describeWait)
-        .orElse("a saved file is waiting for its lost copies");
+        .orElse("a saved file is waiting for its lost copies" + store.membership.describeAbsent());
   }
 
   /** The rules for its files, with the disks as they are now. */
@@ -254,7 +287,7 @@ public final class Dataset {
   /** An update is acknowledged only once the store has it, so any whole copy has them all. */
   private Safety.Stored stored() {
     if (storeCopies.isEmpty()) {
-      return Safety.Stored.NO_STORE;
+      return expectsStore ? Safety.Stored.CONFIRMED : Safety.Stored.NO_STORE;
     }
     return recorded.isEmpty() || storeCopies.getFirst().covers(0)
         ? Safety.Stored.CONFIRMED
@@ -310,8 +343,35 @@ public final class Dataset {
   /** The metadata store no longer names the dataset. Only pinned files are still kept. */
   public void drop() {
     dropped = true;
-    recorded = Optional.empty();
+    replaceRecorded(Optional.empty());
+  }
+
+  private void replaceRecorded(Optional<Manifest> next) {
+    if (!gate().store().isEmpty()
+        && !isRecomputable()
+        && storeCopies.stream().noneMatch(copy -> copy.covers(0))) {
+      Set<Manifest.SavedFile> kept = Set.copyOf(next.orElse(Manifest.EMPTY).files());
+      List<Manifest.SavedFile> files = new ArrayList<>(recorded.orElse(Manifest.EMPTY).files());
+      files.removeIf(file -> file.isShared() || kept.contains(file));
+      if (!files.isEmpty()) {
+        superseded.add(new Superseded(files, store.clock.now()));
+        gate().await(RecordGate.Need.STORED, superseded::remove);
+      }
+    }
+    recorded = next;
     releaseUnneeded();
+  }
+
+  /** For how long it has kept files only because the cluster's store lags behind the records. */
+  public long supersededTicks() {
+    return superseded.isEmpty() ? 0 : store.clock.now() - superseded.getFirst().tick;
+  }
+
+  private Stream<SavedFileName> supersededOn(String holder) {
+    return superseded.stream()
+        .flatMap(each -> each.files.stream())
+        .filter(file -> file.holders().contains(holder))
+        .map(Manifest.SavedFile::name);
   }
 
   /** The manifest that the metadata store is known to have, and so the last one committed. */
@@ -358,9 +418,8 @@ public final class Dataset {
 
   /** The oldest such write is durable. */
   public void committed() {
-    recorded = recording.remove();
+    replaceRecorded(recording.remove());
     storeCopies.forEach(StoreCopy::committed);
-    releaseUnneeded();
     copiesChanged();
   }
 
@@ -384,7 +443,7 @@ public final class Dataset {
   public int fewestReadableCopies() {
     return census()
         .filesOf(Stream.of(recorded.orElseThrow()))
-        .mapToInt(FileCopies::readable)
+        .mapToInt(file -> file.count(Presence.FOUND))
         .min()
         .orElse(0);
   }
@@ -394,10 +453,11 @@ public final class Dataset {
    */
   public OptionalInt survivableDiskLosses(Manifest manifest) {
     // A controller that has just started has not heard from every holder.
+    Presence least = store.isStartingUp() ? Presence.UNKNOWN : Presence.FOUND;
     return census()
         .filesOf(Stream.of(manifest))
         .filter(each -> !each.file().isShared())
-        .mapToInt(each -> Math.max(0, (store.isStartingUp() ? each.notBad() : each.readable()) - 1))
+        .mapToInt(each -> Math.max(0, each.count(least) - 1))
         .min();
   }
 
@@ -460,11 +520,18 @@ public final class Dataset {
     return topUp.get();
   }
 
-  /** Workers outside an epoch that could take a copy; never more than a writer could leave. */
-  public List<Member> otherHolders(Predicate<Member> isMember) {
-    return store.failureDetector.workers().stream()
-        .filter(isMember.negate())
-        .filter(store::isGoodTarget)
+  /**
+   * Disks outside an epoch that could take a copy; never more than a writer could leave.
+   *
+   * @param writesResult whether the epoch is writing a table or a graph, in place of checkpoints
+   */
+  public List<Member> otherHolders(Predicate<Member> isMember, boolean writesResult) {
+    List<Member> standIns = writesResult || !isRecomputable() ? store.standIns() : List.of();
+    return Stream.concat(
+            store.failureDetector.workers().stream()
+                .filter(isMember.negate())
+                .filter(store::isGoodTarget),
+            standIns.stream())
         .limit(ReplicaSet.COPIES - 1)
         .toList();
   }
@@ -509,7 +576,10 @@ public final class Dataset {
     keep.addAll(repair.unfinishedOn(holder));
     keep.addAll(spareCopies.unfinishedOn(holder));
     topUp.ifPresent(each -> keep.addAll(each.unfinishedOn(holder)));
-    return new Message.Retention(id, deletableBefore, keep);
+    supersededOn(holder).forEach(keep::add);
+    // The store's records may name what an earlier leader has given up.
+    boolean mayDelete = gate().hasInherited() || isRecomputable();
+    return new Message.Retention(id, mayDelete ? deletableBefore : 0, keep);
   }
 
   /** Empty unless the files are to be repaired now. */
@@ -519,12 +589,12 @@ public final class Dataset {
 
   /** Only a backup pins a dropped dataset. */
   String user() {
-    return dropped ? "a backup" : owner.map(Owner::name).orElse(stagedBy);
+    return dropped && superseded.isEmpty() ? "a backup" : owner.map(Owner::name).orElse(stagedBy);
   }
 
   boolean isHandedOver() {
     Census census = census();
-    return census.filesOf(recorded.stream()).noneMatch(census.safety::awaitsHandOver);
+    return census.filesOf(recorded.stream()).allMatch(census.safety::isHandedOver);
   }
 
   boolean canDoWithout(String lostHolder) {
@@ -548,7 +618,10 @@ public final class Dataset {
   }
 
   boolean isUnused() {
-    return dropped && !isPinned() && storeCopies.stream().allMatch(StoreCopy::isRemoved);
+    return dropped
+        && !isPinned()
+        && superseded.isEmpty()
+        && storeCopies.stream().allMatch(StoreCopy::isRemoved);
   }
 
   boolean isDropped() {
@@ -566,7 +639,8 @@ public final class Dataset {
 
   /** Whether it keeps a file on the worker. */
   public boolean needs(Member worker) {
-    return !neededFrom(worker.name()).isEmpty();
+    return !neededFrom(worker.name()).isEmpty()
+        || supersededOn(worker.name()).findAny().isPresent();
   }
 
   List<SavedFileName> neededFrom(String holder) {

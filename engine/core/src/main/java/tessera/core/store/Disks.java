@@ -9,21 +9,22 @@ import tessera.protocol.Member;
  * The disks that hold saved files, at one instant. Part of the snapshot that {@link Safety} judges.
  *
  * @param byHolder by the names that manifests use. One that is not here is {@link Disk#LOST}
- * @param replicationFactor how many disks must have an acknowledged update; see {@link Membership}
- * @param recentWorkers the same number, if the workers that have long been silent were drained
+ * @param replicationFactor how many disks must have what is confirmed; see {@link Membership}
  * @param standIns how many controllers could take a new copy in place of a worker
  */
-record Disks(Map<String, Disk> byHolder, int replicationFactor, int recentWorkers, int standIns) {
+record Disks(Map<String, Disk> byHolder, int replicationFactor, int standIns) {
   /** Whose disk it is. */
   enum Kind {
     WORKER,
-    /** It takes copies of a serving job's or a result's new files, while too few workers can. */
+    /** It takes copies of what cannot be computed again, while too few workers can. */
     CONTROLLER
   }
 
   /** What the leader hears of it. */
   enum State {
-    READABLE,
+    SOUND,
+    /** It can be read, but has lately refused a copy, or taken too long over one. */
+    UNWRITABLE,
     /** Its process answers, and cannot read it. */
     UNREADABLE,
     /** Its process is silent, and may only be restarting. */
@@ -46,9 +47,14 @@ record Disks(Map<String, Disk> byHolder, int replicationFactor, int recentWorker
   record Disk(Kind kind, State state, Departure departure, boolean drained) {
     static final Disk AWAY = new Disk(Kind.WORKER, State.AWAY, Departure.NONE, false);
     static final Disk LOST = new Disk(Kind.WORKER, State.LOST, Departure.NONE, false);
+    static final Disk GIVEN_UP = new Disk(Kind.WORKER, State.LOST, Departure.REQUESTED, true);
 
     boolean isLive() {
-      return state == State.READABLE || state == State.UNREADABLE;
+      return state != State.AWAY && state != State.LOST;
+    }
+
+    boolean isStayingWorker() {
+      return kind == Kind.WORKER && !drained;
     }
 
     boolean isLeaving() {
@@ -66,17 +72,23 @@ record Disks(Map<String, Disk> byHolder, int replicationFactor, int recentWorker
 
   /** How many live workers are not drained. Like all counts here, it stops at three. */
   int workers() {
-    return count(disk -> disk.kind == Kind.WORKER && !disk.drained);
+    return count(Disk::isLive);
   }
 
-  /** How many of them have not given notice either. */
+  /** How many of them take writes. */
+  int writableWorkers() {
+    return count(disk -> disk.state == State.SOUND);
+  }
+
+  /** How many of them have not given notice. */
   int workersAfterNotices() {
-    return count(disk -> disk.kind == Kind.WORKER && !disk.isLeaving());
+    return count(disk -> disk.isLive() && !disk.isLeaving());
   }
 
   /** How many copies the workers are to hold, once those that are away have returned. */
   int expectedWorkers() {
-    return Math.max(recentWorkers, Math.max(1, workers()));
+    int recent = Math.min(replicationFactor, count(disk -> disk.state != State.LOST));
+    return Math.max(recent, Math.max(1, workers()));
   }
 
   /** Whether one of these disks will still be there, if all go that have been allowed to. */
@@ -87,7 +99,7 @@ record Disks(Map<String, Disk> byHolder, int replicationFactor, int recentWorker
   private int count(Predicate<Disk> counts) {
     return (int)
         byHolder.values().stream()
-            .filter(disk -> disk.isLive() && counts.test(disk))
+            .filter(disk -> disk.isStayingWorker() && counts.test(disk))
             .limit(ReplicaSet.COPIES)
             .count();
   }

@@ -14,7 +14,7 @@ import tessera.protocol.Message.Heartbeat;
 
 /**
  * The live processes whose disks hold saved files: the workers, and the controllers, which stand in
- * while too few workers can take a serving job's new files, or a result's. Runs on the event loop.
+ * while too few workers can take what cannot be computed again. Runs on the event loop.
  */
 public final class Holders {
   /** No worker's name has a colon. */
@@ -66,7 +66,7 @@ public final class Holders {
    * that worker's disk, so it adds none. But where all nodes are on one machine, each directory
    * stands for a disk, as it does for the workers.
    */
-  List<Member> standInsBeside(List<Member> holders) {
+  List<Member> standInsBeside(Set<Member> holders, boolean spansMachines) {
     List<Long> machines =
         workers.heartbeats().stream()
             .filter(each -> holders.contains(each.worker()))
@@ -74,14 +74,24 @@ public final class Holders {
             .toList();
     List<DiskReport> all = controllers.get();
     boolean isOneMachine =
-        Stream.concat(machines.stream(), all.stream().map(DiskReport::machine)).distinct().count()
-                == 1
+        !spansMachines
+            && !areOnSeveralMachines()
             && (machines.size() > 1 || holders.stream().anyMatch(Holders::isOnLoopback));
     Set<Long> used = new HashSet<>(machines);
     return all.stream()
         .filter(each -> isOneMachine || used.add(each.machine()))
         .map(DiskReport::holder)
         .toList();
+  }
+
+  boolean areOnSeveralMachines() {
+    return Stream.concat(
+                workers.heartbeats().stream().map(Heartbeat::machine),
+                controllers.get().stream().map(DiskReport::machine))
+            .distinct()
+            .limit(2)
+            .count()
+        > 1;
   }
 
   private static boolean isOnLoopback(Member worker) {

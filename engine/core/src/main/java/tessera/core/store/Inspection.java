@@ -108,7 +108,9 @@ public sealed interface Inspection {
     @Override
     public List<SavedFileName> findBad(DatasetDirectory directory) throws IOException {
       String parent = StoreLayout.parentOf(directory.location());
-      return directory.mayLackItsMount()
+      // An object store has no directories, but says whether this machine may use it.
+      return directory.files().describe(directory.location()).isEmpty()
+              && directory.mayLackItsMount()
               && !PathCheck.lacksMount(directory.files(), makerVolumes, parent)
           ? List.of(file)
           : List.of();

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import tessera.core.rpc.Peers;
 import tessera.core.task.Ticks;
@@ -42,12 +43,14 @@ public final class Membership {
    * @param workers those that are present or away
    * @param copies the replication factor
    * @param givenUp those that were drained while they were lost, and have not returned
+   * @param spansMachines see {@link Membership#spansMachines}
    */
   public record Recorded(
       List<String> workers,
       int copies,
       @Since(11) List<String> lost,
-      @Since(11) List<String> givenUp) {}
+      @Since(11) List<String> givenUp,
+      @Since(12) boolean spansMachines) {}
 
   private static final int MOST_GIVEN_UP = 100;
 
@@ -57,19 +60,22 @@ public final class Membership {
    */
   private final Map<String, Long> absentTicks = new TreeMap<>();
 
-  /** The latest last. No more are remembered than could matter to the factor. */
+  /** The latest last. Each is remembered until it is drained, or another has taken its place. */
   private final SequencedSet<String> lost = new LinkedHashSet<>();
 
   /** So that a drain can be repeated, as after its reply was lost. The latest last. */
   private final SequencedSet<String> givenUp = new LinkedHashSet<>();
 
+  /** The lost ones whose drain waits. The command repeats it to a new leader. */
+  private final Set<String> draining = new TreeSet<>();
+
   private Set<String> present = Set.of();
+  private boolean spansMachines;
   private boolean hearsAny;
 
   /** The most that were present together, less those that have been drained since. */
   private int size;
 
-  private int recentCopies = 1;
   private int inheritedCopies = 1;
 
   /** Takes over from an earlier leader, on a controller that has run for so many ticks. */
@@ -79,8 +85,8 @@ public final class Membership {
     lost.addAll(recorded.lost);
     givenUp.addAll(recorded.givenUp);
     size = recorded.copies < ReplicaSet.COPIES ? recorded.copies : names();
-    recentCopies = Math.clamp(absentTicks.size(), 1, recorded.copies);
-    inheritedCopies = recentCopies;
+    inheritedCopies = Math.clamp(absentTicks.size(), 1, recorded.copies);
+    spansMachines = recorded.spansMachines;
   }
 
   /** Takes the names of the live workers that stay, and of those that are drained. */
@@ -94,7 +100,22 @@ public final class Membership {
     count();
   }
 
-  /** An operator has drained a worker that {@link #isLost}. */
+  /** Takes whether the live nodes are on several machines. */
+  void updateMachines(boolean several) {
+    spansMachines = several || (spansMachines && !(isNobodyAway() && lost.isEmpty()));
+  }
+
+  /** Whether the cluster has several machines, though all but one may be silent. */
+  boolean spansMachines() {
+    return spansMachines;
+  }
+
+  /** An operator is draining a lost worker, whose copies are therefore to be replaced. */
+  void beginDrain(String worker) {
+    draining.add(worker);
+  }
+
+  /** That drain has ended. */
   void remove(String worker) {
     lost.remove(worker);
     givenUp.add(worker);
@@ -123,11 +144,10 @@ public final class Membership {
 
   private void count() {
     size = Math.max(Math.min(size, names()), present.size());
-    while (lost.size() > Math.min(ReplicaSet.COPIES, size - present.size())) {
+    while (lost.size() > size - present.size()) {
       lost.removeFirst();
     }
-    int kept = Math.min(recentCopies, absentTicks.size());
-    recentCopies = Math.clamp(Math.max(kept, present.size()), 1, ReplicaSet.COPIES);
+    draining.retainAll(lost);
   }
 
   private int names() {
@@ -139,12 +159,7 @@ public final class Membership {
     return Math.clamp(size, 1, ReplicaSet.COPIES);
   }
 
-  /** What that would be without the lost workers. */
-  int recentCopies() {
-    return recentCopies;
-  }
-
-  /** What {@link #recentCopies} was when this leader took over, unless a drain has lowered it. */
+  /** What it was without the lost workers when this leader took over, or since a drain. */
   int inheritedCopies() {
     return inheritedCopies;
   }
@@ -152,6 +167,11 @@ public final class Membership {
   /** Whether it has long been silent, drained or not. */
   boolean isLost(String worker) {
     return lost.contains(worker) || givenUp.contains(worker);
+  }
+
+  /** The lost workers that have been drained, or are being. */
+  Stream<String> givenUp() {
+    return Stream.concat(givenUp.stream(), draining.stream());
   }
 
   /** Whether each worker that is not lost is present. */
@@ -179,6 +199,10 @@ public final class Membership {
 
   Recorded toRecord() {
     return new Recorded(
-        List.copyOf(absentTicks.keySet()), copies(), List.copyOf(lost), List.copyOf(givenUp));
+        List.copyOf(absentTicks.keySet()),
+        copies(),
+        List.copyOf(lost),
+        List.copyOf(givenUp),
+        spansMachines);
   }
 }

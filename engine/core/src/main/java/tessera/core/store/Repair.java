@@ -38,8 +38,8 @@ import tessera.protocol.SavedFileName;
  *   ^--------------------the owner records the new file in its place--------------------'
  * </pre>
  *
- * <p>A repair never lowers a file's copies, unless the {@link Membership} has become too small for
- * them. So it waits while a holder is briefly absent and no other worker can take its place.
+ * <p>A repair never lowers a file's copies, unless a drain has made the {@link Membership} too
+ * small for them. So it waits while a holder is absent and no other disk can take its place.
  *
  * <p>Notice is short, so a file that only leavers hold is first <em>rescued</em>: one copy goes to
  * a worker that stays, and the leavers write the others from their own disks. No other hand-over
@@ -64,6 +64,8 @@ final class Repair {
   private record Replica(Member holder, SavedFileName file) {}
 
   private enum Condition {
+    /** It is being verified, though nothing speaks against it. */
+    SCRUBBING,
     SUSPECTED,
     VERIFYING,
     /** A stripe that has been read, and is yet to be compared with the full copy. */
@@ -132,12 +134,16 @@ final class Repair {
   }
 
   Presence presence(Member holder, SavedFileName file) {
-    return switch (conditions.get(new Replica(holder, file))) {
-      case null -> store.mayHaveRestartedSince(holder, file) ? Presence.UNKNOWN : Presence.PRESENT;
-      case INTACT -> Presence.PRESENT;
+    boolean isOwn = !store.mayHaveRestartedSince(holder, file);
+    return switch (conditions.getOrDefault(new Replica(holder, file), Condition.SCRUBBING)) {
+      case SCRUBBING ->
+          isOwn ? Presence.INTACT : store.hasListed(holder) ? Presence.FOUND : Presence.UNKNOWN;
+      // A listing misses the files that were still being written.
+      case SUSPECTED, VERIFYING -> isOwn ? Presence.FOUND : Presence.UNKNOWN;
+      case SUMMED -> Presence.FOUND;
+      case INTACT -> Presence.INTACT;
       case BAD -> Presence.ABSENT;
       case UNANSWERED -> Presence.UNANSWERED;
-      case SUSPECTED, VERIFYING, SUMMED -> Presence.UNKNOWN;
     };
   }
 
@@ -169,6 +175,7 @@ final class Repair {
 
   void suspect(Member holder, SavedFileName file) {
     Replica replica = new Replica(holder, file);
+    conditions.replace(replica, Condition.SCRUBBING, Condition.VERIFYING);
     Condition known = conditions.getOrDefault(replica, Condition.INTACT);
     if (known == Condition.INTACT || known == Condition.SUMMED) {
       conditions.put(replica, Condition.SUSPECTED);
@@ -301,22 +308,7 @@ final class Repair {
 
     private boolean lacksCopies(SavedFile file) {
       return isOnDrainedWorker(file)
-          || (file.isShared() && inStore(file).isPresent())
-          || (!file.holders().isEmpty() && census.of(file).soundOnWorkers() < possibleCopies)
-          || (!file.isShared() && hasWrongStandIns(file));
-    }
-
-    /**
-     * Whether a controller has a copy that a worker could take, or should be given one. An absent
-     * worker's files are too many for that, so its copies count until another worker comes.
-     */
-    private boolean hasWrongStandIns(SavedFile file) {
-      boolean isOnController = file.holders().stream().anyMatch(Holders::isController);
-      if (safety.standInsNeeded() == 0) {
-        return isOnController && !safety.isResultShortOfWorkers();
-      }
-      int copies = isOnController ? census.of(file).readable() : census.of(file).notBad();
-      return copies < safety.needed() && safety.hasEnoughDisks();
+          || (file.isShared() ? inStore(file).isPresent() : safety.lacksCopies(census.of(file)));
     }
 
     /** A running batch job soon saves again without the leavers, so it needs only one copy left. */
@@ -381,9 +373,8 @@ final class Repair {
       int leastSpread = lacksCopies(file) || handsOver ? 0 : spreadOf(census.liveHolders(file)) + 1;
       copy.advance(
           copy.withStandIns(
-              isRescue ? copy.cheapestRescue(candidates, possibleCopies) : candidates,
-              safety.standInsNeeded()),
-          possibleCopies + safety.standInsNeeded(),
+              isRescue ? copy.cheapestRescue(candidates, ReplicaSet.COPIES) : candidates, safety),
+          possibleCopies,
           targets ->
               safety.mayMoveTo(census.of(file), targets)
                   && spreadOf(targets) >= leastSpread
@@ -403,7 +394,9 @@ final class Repair {
      * reads from the store itself, and soon saves again.
      */
     private Optional<List<Source>> inStore(SavedFile file) {
-      if (storeCopy.isEmpty() || dataset.isRecomputable() || census.of(file).readable() > 0) {
+      if (storeCopy.isEmpty()
+          || dataset.isRecomputable()
+          || census.of(file).readable(_ -> true) > 0) {
         return Optional.empty();
       } else if (!file.isShared() && !storeCopy.get().lacksNothing()) {
         // The rest can come only from disks that are put back, and those would delete this file.
@@ -465,7 +458,7 @@ final class Repair {
                 sourceOf(file),
                 report -> verified(replica, file.stripeOf(holder.name()) >= 0, report),
                 () -> conditions.remove(replica))) {
-          conditions.put(replica, Condition.VERIFYING);
+          conditions.put(replica, known == null ? Condition.SCRUBBING : Condition.VERIFYING);
         }
       }
     }
@@ -529,8 +522,9 @@ final class Repair {
         switch (report.outcome()) {
           case DONE -> isStripe ? Condition.SUMMED : Condition.INTACT;
           case UNREADABLE, MISSING -> Condition.BAD;
-          case FAILED, ADVANCED, DISK_UNREADABLE -> Condition.UNANSWERED;
+          case FAILED, ADVANCED, UNLISTED, DISK_UNREADABLE -> Condition.UNANSWERED;
         };
+    conditions.replace(replica, Condition.SCRUBBING, found);
     conditions.replace(replica, Condition.VERIFYING, found);
     if (report.outcome() == ReplicaReport.Outcome.DONE) {
       stripeSums.put(replica, report.problem());

@@ -81,8 +81,7 @@ final class SpareCopies {
         List<String> staying =
             census
                 .of(file)
-                .holdersWhere(
-                    copy -> copy.presence() == Presence.PRESENT && !copy.disk().isLeaving())
+                .holdersWhere(copy -> copy.is(Presence.INTACT) && !copy.disk().isLeaving())
                 .toList();
         if (staying.size() == ReplicaSet.COPIES) {
           trimmed.add(Manifest.Relocation.keepingOnly(file, staying));

@@ -3,9 +3,8 @@ package tessera.core.store;
 import java.util.Optional;
 
 /**
- * Gives the files of a restore a copy on a controller in place of a lost worker's, as a published
- * table gets. They are copied from the workers, since a controller may not see the backup. Runs on
- * the event loop.
+ * Tops up the files of a restore, where a controller must stand in for a worker. They are copied
+ * from the workers, since a controller may not see the backup. Runs on the event loop.
  */
 public final class StandInCopies {
   private record Attempt(Manifest onWorkers, TopUp topUp) {}
@@ -20,20 +19,16 @@ public final class StandInCopies {
 
   /** Takes the present result of a {@link Transfer}, and returns what may be recorded. */
   public Optional<Manifest> addTo(Optional<Manifest> onWorkers) {
-    boolean isOffered = onWorkers.isPresent() && dataset.safety().standInsOffered() > 0;
-    if (!isOffered
-        || !attempt.map(it -> it.onWorkers.files()).equals(onWorkers.map(Manifest::files))) {
+    if (!attempt.map(it -> it.onWorkers.files()).equals(onWorkers.map(Manifest::files))) {
       close();
+      attempt = onWorkers.map(it -> new Attempt(it, dataset.topUp(it, _ -> true)));
     }
-    if (!isOffered) {
-      return onWorkers;
-    }
-    if (attempt.isEmpty()) {
-      attempt =
-          Optional.of(new Attempt(onWorkers.get(), dataset.topUp(onWorkers.get(), _ -> true)));
-      attempt.get().topUp.askControllers();
-    }
-    return attempt.get().topUp.advance().map(onWorkers.get()::relocated);
+    return attempt.flatMap(it -> it.topUp.advance().map(it.onWorkers::relocated));
+  }
+
+  /** Why it is delayed, if it is. */
+  public Optional<String> problem() {
+    return attempt.filter(it -> it.topUp.advance().isEmpty()).flatMap(it -> it.topUp.problem());
   }
 
   /** Ends the copying. */

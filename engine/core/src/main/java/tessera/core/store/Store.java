@@ -19,6 +19,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import tessera.core.health.Backoff;
 import tessera.core.health.FailureDetector;
 import tessera.core.health.HealthLedger;
 import tessera.core.spi.RecordGate;
@@ -48,6 +50,9 @@ public final class Store {
 
   private static final int MOST_REMOVERS = 5;
 
+  /** A controller stands in for a disk that has refused a copy for so long, and then twice that. */
+  private static final int UNWRITABLE_TICKS = 15 * Ticks.PER_SECOND;
+
   /** After a restart of everything, workers get this long to find the controller again. */
   private static final int STARTUP_TICKS = 8 * Ticks.PER_SECOND;
 
@@ -64,7 +69,7 @@ public final class Store {
   Consumer<Member> askForHeartbeat = _ -> {};
 
   /** By the location of their store. */
-  final Map<String, StoreProbe> probes = new TreeMap<>();
+  private final Map<String, StoreProbe> probes = new TreeMap<>();
 
   /** The last tick at which no worker had given notice. */
   long noticeTick;
@@ -76,11 +81,14 @@ public final class Store {
   private final Map<Member, Long> firstSeen = new HashMap<>();
 
   private final Set<Member> unreadableDisks = new HashSet<>();
+  private final Set<Member> unlistedDisks = new HashSet<>();
+  private final Map<Member, Backoff> failedWrites = new HashMap<>();
   private Consumer<Membership.Recorded> recordMembership = _ -> {};
   private Optional<Membership.Recorded> recordedMembership = Optional.empty();
   private final long begunTick;
   private List<Member> lastWorkers = List.of();
   private long joinedOrLeftTick;
+  private LateStore lateStore = new LateStore(this, 0);
   private long horizon;
   private int fork;
   private boolean anyHasNotice;
@@ -109,9 +117,14 @@ public final class Store {
     fork = id;
   }
 
-  /** Sets what confirmations and deletions in shared storage wait for. */
-  public void setGate(RecordGate next) {
+  /**
+   * Sets what confirmations and deletions wait for.
+   *
+   * @param leader tells this leader's directories in the cluster's store from other clusters'
+   */
+  public void setGate(RecordGate next, long leader) {
     gate = next;
+    lateStore = new LateStore(this, leader);
   }
 
   public int fork() {
@@ -196,7 +209,8 @@ public final class Store {
         files.stream().flatMap(file -> file.holders().stream()).distinct().toList(),
         files.stream().mapToInt(file -> file.copiesWhere(_ -> true)).reduce(1, Math::max),
         List.of(),
-        List.of());
+        List.of(),
+        /* spansMachines= */ false);
   }
 
   public void tick() {
@@ -207,7 +221,9 @@ public final class Store {
     recordMembershipIfDue();
     if (clock.now() % Ticks.PER_SECOND == 0) {
       followWorkers();
-      unreadableDisks.removeIf(holder -> !holders.isAlive(holder));
+      Stream.of(unreadableDisks, unlistedDisks, failedWrites.keySet())
+          .forEach(disks -> disks.removeIf(holder -> !holders.isAlive(holder)));
+      lateStore.advance(datasets.values().stream().filter(Dataset::lacksStore).toList());
       scheduler.tick();
     }
     if (datasets.values().removeIf(Dataset::isUnused)) {
@@ -219,8 +235,16 @@ public final class Store {
     probes.values().forEach(StoreProbe::tick);
   }
 
+  Optional<StoreProbe> probeOf(String location) {
+    return directories.map(
+        each ->
+            probes.computeIfAbsent(
+                location, _ -> new StoreProbe(this, each, location, /* mustBeUsable= */ false)));
+  }
+
+  /** Until the cluster's store has this term's records, it may name datasets that they lack. */
   public long horizon() {
-    return horizon;
+    return gate.hasInherited() ? horizon : 0;
   }
 
   /** What a worker must keep. */
@@ -236,12 +260,14 @@ public final class Store {
   /** Takes all the reports of one heartbeat. */
   public void received(Member worker, List<ReplicaReport> reports) {
     boolean unreadable = false;
+    unlistedDisks.remove(worker);
     boolean hadConfirmation = scheduler.hasTasks(worker, CopyScheduler.Kind.CONFIRMATION);
     for (ReplicaReport report : reports) {
       switch (report.outcome()) {
         case MISSING ->
             SavedFileName.parse(report.problem())
                 .ifPresent(file -> suspect(worker.address(), file));
+        case UNLISTED -> unlistedDisks.add(worker);
         case DISK_UNREADABLE -> unreadable = true;
         case DONE, UNREADABLE, ADVANCED, FAILED -> scheduler.received(worker, report);
       }
@@ -298,10 +324,19 @@ public final class Store {
     return membership.isLost(worker);
   }
 
+  /** Whether a worker that is no member, as after a drain, would have been heard by now. */
+  public boolean isLongGone(String worker) {
+    return !membership.recent().contains(worker)
+        && isMembershipStable()
+        && clock.now() >= Membership.REDIALLED_TICKS;
+  }
+
   /**
    * Stops counting a lost worker, unless some file cannot do without it. Returns whether it did.
    */
   public boolean forget(String lostWorker) {
+    membership.beginDrain(lostWorker);
+    reviewSoon();
     boolean unneeded = datasets.values().stream().allMatch(each -> each.canDoWithout(lostWorker));
     if (unneeded) {
       membership.remove(lostWorker);
@@ -366,7 +401,7 @@ public final class Store {
   /** New files are about to be counted, perhaps before the tick that would record their workers. */
   void beforeSaving() {
     if (recordedMembership.isEmpty()
-        || Math.min(ReplicaSet.COPIES, staying().size()) > membership.recentCopies()) {
+        || Math.min(ReplicaSet.COPIES, staying().size()) > membership.copies()) {
       updateMembership();
       recordMembershipIfDue();
     }
@@ -378,6 +413,7 @@ public final class Store {
             .collect(partitioningBy(health::isDrained, mapping(Member::name, toList())));
     membership.update(
         drained.getOrDefault(false, List.of()), drained.getOrDefault(true, List.of()));
+    membership.updateMachines(holders.areOnSeveralMachines());
   }
 
   /**
@@ -433,12 +469,36 @@ public final class Store {
     return !health.shouldStorageAvoid(worker);
   }
 
-  /** The controllers that could take a copy beside the workers, if those are too few. */
+  /** Whether its process has found all its files, but for those that it has reported missing. */
+  boolean hasListed(Member holder) {
+    return !unlistedDisks.contains(holder);
+  }
+
+  /** The holder could not write a copy to its disk, or took too long. */
+  void copyFailed(Member holder) {
+    health.copyFailed(holder);
+    refusedCopy(holder);
+  }
+
+  /** The same, though the fault may be another's. */
+  void refusedCopy(Member holder) {
+    if (takesWrites(holder)) {
+      failedWrites
+          .computeIfAbsent(holder, _ -> new Backoff())
+          .failed(clock.now(), UNWRITABLE_TICKS);
+    }
+  }
+
+  boolean takesWrites(Member holder) {
+    Backoff failed = failedWrites.get(holder);
+    return failed == null || !failed.isActive(clock.now());
+  }
+
+  /** The controllers that could take a copy beside the workers. */
   List<Member> standIns() {
-    List<Member> staying = staying();
-    return staying.size() >= ReplicaSet.COPIES
-        ? List.of()
-        : holders.standInsBeside(staying).stream().filter(this::canHold).toList();
+    return holders.standInsBeside(Set.copyOf(staying()), membership.spansMachines()).stream()
+        .filter(this::canHold)
+        .toList();
   }
 
   boolean isStartingUp() {

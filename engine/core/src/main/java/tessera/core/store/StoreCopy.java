@@ -159,11 +159,7 @@ public final class StoreCopy {
     if (recorded.copy.isEmpty()
         && location.startsWith("/")
         && (volume == null || !volume.shared())) {
-      probe =
-          store.directories.map(
-              each ->
-                  store.probes.computeIfAbsent(
-                      location, _ -> new StoreProbe(store, each, location)));
+      probe = store.probeOf(location);
     }
   }
 

@@ -32,12 +32,15 @@ final class StoreProbe {
   private final Store store;
   private final StoreDirectories directories;
   private final String location;
+  private final boolean mustBeUsable;
   private Optional<Attempt> checking = Optional.empty();
   private Optional<Proof> proof = Optional.empty();
   private long nextTick;
   private String problem = "";
 
-  StoreProbe(Store store, StoreDirectories directories, String location) {
+  /** {@code mustBeUsable} has it show too that the workers have its mount, or its credentials. */
+  StoreProbe(Store store, StoreDirectories directories, String location, boolean mustBeUsable) {
+    this.mustBeUsable = mustBeUsable;
     this.store = store;
     this.directories = directories;
     this.location = location;
@@ -88,9 +91,10 @@ final class StoreProbe {
               new Attempt(
                   probe,
                   volumes,
-                  PathCheck.forSomeWorkers(store, probe, "the leader", volumes),
+                  PathCheck.forSomeWorkers(
+                      store, probe, "the leader", mustBeUsable ? Volumes.NONE : volumes),
                   begunTick);
-          if (PathCheck.isNeededFor(location, volumes)) {
+          if (mustBeUsable || PathCheck.isNeededFor(location, volumes)) {
             checking = Optional.of(attempt);
           } else {
             pass(attempt, /* allWereBack= */ true);

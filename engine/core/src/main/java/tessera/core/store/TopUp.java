@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import tessera.core.health.Patience;
@@ -33,9 +34,12 @@ public final class TopUp {
   private final List<SavedFile> files;
   private final Map<SavedFile, Copy> copies = new LinkedHashMap<>();
   private final long begunTick;
-  private String problem = "";
+
+  /** The latest of a worker, and then that of a controller. */
+  private final Map<Boolean, String> problems = new TreeMap<>();
+
   private boolean lacksDisks;
-  private boolean asksControllers;
+  private long hadDisksTick;
 
   /**
    * The caller keeps the manifest's files from being deleted, and the result's before it closes.
@@ -46,11 +50,7 @@ public final class TopUp {
     this.manifest = manifest;
     files = manifest.files().stream().filter(isNew).filter(it -> !it.holders().isEmpty()).toList();
     begunTick = store.clock.now();
-  }
-
-  /** Has it try {@link Safety#standInsOffered} too, until any copy fails. */
-  public void askControllers() {
-    asksControllers = true;
+    hadDisksTick = begunTick;
   }
 
   /**
@@ -59,17 +59,12 @@ public final class TopUp {
   public Optional<List<Manifest.Relocation>> advance() {
     Census census = dataset.census();
     Safety safety = census.safety;
-    int offered = asksControllers ? safety.standInsOffered() : 0;
-    int wanted = safety.needed() + offered;
+    hadDisksTick = safety.hasEnoughDisks() ? store.clock.now() : hadDisksTick;
     for (SavedFile file : files) {
-      if (!census.mayRecord(file)
-          || needsRescue(census.of(file), safety)
-          || (offered > 0 && census.of(file).readable() < wanted)) {
+      if (!census.mayRecord(file) || needsRescue(census.of(file), safety)) {
         Copy copy = copies.computeIfAbsent(file, this::newCopy);
         copy.advance(
-            copy.withStandIns(store.staying(), safety.standInsNeeded() + offered),
-            wanted,
-            targets -> targets.size() >= wanted && safety.mayWriteTo(targets));
+            copy.withStandIns(store.staying(), safety), safety.needed(), safety::mayWriteTo);
       } else if (copies.containsKey(file)) {
         copies.remove(file).abandon();
       }
@@ -97,16 +92,17 @@ public final class TopUp {
     return copies.values().stream().anyMatch(copy -> copy.isWaiting() || copy.failedWrites() > 0);
   }
 
-  /** Whether disks have refused some file again and again, for minutes, and still do. */
+  /** Whether for minutes there have been too few disks, or they have refused some file. */
   public boolean lacksDisks() {
-    return lacksDisks;
+    return lacksDisks || store.clock.now() - hadDisksTick > Patience.RESULT_TICKS;
   }
 
   /** Why it is delayed, if it is. */
   public Optional<String> problem() {
-    if (!problem.isEmpty()) {
+    if (!problems.isEmpty()) {
       return Optional.of(
-          problem + (dataset.needsStandIns() ? store.membership.describeAbsent() : ""));
+          String.join("; ", problems.values())
+              + (dataset.needsStandIns() ? store.membership.describeAbsent() : ""));
     } else if (store.clock.now() - begunTick < REPORTED_DELAY_TICKS) {
       return Optional.empty();
     }
@@ -141,8 +137,9 @@ public final class TopUp {
   }
 
   private void copyChanged(Copy copy) {
-    problem = copy.problem().isEmpty() ? problem : copy.problem();
-    asksControllers &= problem.isEmpty();
+    if (!copy.problem().isEmpty()) {
+      problems.put(copy.isControllersProblem(), copy.problem());
+    }
     if (copy.isWaiting()) {
       lacksDisks |=
           copy.failedWrites() >= WRITE_ATTEMPTS

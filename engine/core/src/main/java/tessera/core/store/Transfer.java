@@ -23,7 +23,7 @@ import tessera.protocol.SavedFileName;
  *
  * <p>A file in shared storage is written by one worker, and a file on workers' disks by three. A
  * smaller cluster makes fewer copies, but only once no worker has joined or left for a while: the
- * workers of a new cluster may still be starting.
+ * workers of a new cluster may still be starting. {@link StandInCopies} makes any others.
  */
 public final class Transfer {
   /** A task is repeated in every answer to a heartbeat, so it must stay small. */
@@ -122,10 +122,11 @@ public final class Transfer {
 
   public void tick() {
     List<Member> candidates = store.staying();
-    Optional<Safety> safety = safety();
-    int wanted = safety.map(Safety::needed).orElse(1);
+    Optional<Disks> disks = toDisks ? Optional.of(Census.disksOf(store)) : Optional.empty();
+    int wanted = disks.map(Safety::copiesOfRestore).orElse(1);
     Predicate<List<Member>> isEnough =
-        targets -> safety.map(each -> each.mayWriteTo(targets)).orElse(!targets.isEmpty());
+        targets ->
+            targets.size() >= wanted && disks.stream().allMatch(it -> it.anyRemains(targets));
     int waiting = 0;
     for (int at = 0; at < copies.size() && waiting < LOOK_AHEAD; at++) {
       copies.get(at).advance(candidates, wanted, isEnough);
@@ -149,7 +150,8 @@ public final class Transfer {
     if (workers.isEmpty()) {
       return "no worker is available";
     } else if (!unreadable.isEmpty()
-        && workers.size() - unreadable.size() < safety().map(Safety::needed).orElse(1)) {
+        && workers.size() - unreadable.size()
+            < (toDisks ? Safety.copiesOfRestore(Census.disksOf(store)) : 1)) {
       return "too few workers can take a copy, since %s cannot read its disk; mend that, drain the worker or add another"
           .formatted(unreadable.getFirst());
     }
@@ -182,13 +184,6 @@ public final class Transfer {
         new Manifest(
             id, manifest.round(), manifest.history(), inPlace, manifest.chains(), totalBytes());
     return Optional.of(chains.relocated(copies.stream().map(Copy::relocation).toList()));
-  }
-
-  /** Shared storage needs no rule: one worker writes there. */
-  private Optional<Safety> safety() {
-    return toDisks
-        ? Optional.of(new Safety(Census.disksOf(store), Safety.Data.STAGED))
-        : Optional.empty();
   }
 
   private boolean isFull(List<Source> file) {

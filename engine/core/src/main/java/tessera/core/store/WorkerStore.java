@@ -18,6 +18,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tessera.core.rpc.RequestClient;
@@ -61,6 +62,9 @@ public final class WorkerStore {
 
   private static final long RESERVED_BYTES = 256 << 20;
 
+  private static final ReplicaReport UNLISTED =
+      new ReplicaReport(0, ReplicaReport.Outcome.UNLISTED, "");
+
   /** The answer to a {@link Request.ReadRange}. */
   record Fetched(Reply reply, Payload bytes) {}
 
@@ -80,7 +84,7 @@ public final class WorkerStore {
   private boolean sweeping;
   private int sweepTicks;
   private int ticksSinceProbe;
-  private volatile List<ReplicaReport> missing = List.of();
+  private volatile List<ReplicaReport> missing = List.of(UNLISTED);
   private volatile String readProblem = "";
 
   private final Set<SavedFileName> failedReads =
@@ -261,10 +265,12 @@ public final class WorkerStore {
     }
     Collections.rotate(absent, -nextReported);
     nextReported += MAX_REPORTED_MISSING;
-    missing =
+    Stream<ReplicaReport> named =
         absent.stream()
             .limit(MAX_REPORTED_MISSING)
-            .map(file -> new ReplicaReport(0, ReplicaReport.Outcome.MISSING, file.fileName()))
+            .map(file -> new ReplicaReport(0, ReplicaReport.Outcome.MISSING, file.fileName()));
+    missing =
+        Stream.concat(named, Stream.of(UNLISTED).filter(_ -> absent.size() > MAX_REPORTED_MISSING))
             .toList();
     readProblem = "";
     for (FileStore.Entry entry : directories) {

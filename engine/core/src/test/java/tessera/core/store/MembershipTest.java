@@ -10,7 +10,7 @@ class MembershipTest {
   private final Membership membership = new Membership();
 
   @Test
-  void deathLowersTheCopiesOfResultsOnlyOnceItHasLasted() {
+  void deathLowersTheCopiesOfBatchCheckpointsOnlyOnceItHasLasted() {
     assertThat(copiesAfter(1, "a", "b", "c")).isEqualTo(3);
     assertThat(copiesAfter(9, "a", "b")).isEqualTo(3);
     assertThat(copiesAfter(2, "a")).isEqualTo(2);
@@ -54,7 +54,8 @@ class MembershipTest {
 
   @Test
   void restartedControllerWaitsUntilEveryWorkerCouldHaveDialledIt() {
-    membership.inherit(new Membership.Recorded(List.of("a", "b", "c"), 3, List.of(), List.of()), 0);
+    membership.inherit(
+        new Membership.Recorded(List.of("a", "b", "c"), 3, List.of(), List.of(), false), 0);
 
     assertThat(copiesAfter(32, "a")).isEqualTo(3);
     assertThat(copiesAfter(2, "a")).isEqualTo(1);
@@ -70,7 +71,7 @@ class MembershipTest {
 
     assertThat(membership.copies()).isEqualTo(3);
     assertThat(next.copies()).isEqualTo(3);
-    assertThat(next.recentCopies()).isEqualTo(1);
+    assertThat(next.recent()).containsExactly("a");
   }
 
   @Test
@@ -95,12 +96,17 @@ class MembershipTest {
   }
 
   @Test
-  void onlyThreeLostWorkersAreRemembered() {
-    copiesAfter(1, "a", "b", "c", "d", "e", "f");
-    copiesAfter(60, "a");
+  void everyLostWorkerCountsUntilItIsDrainedUnderAnyLeader() {
+    copiesAfter(1, "a", "b", "c", "d", "e", "f", "g");
+    copiesAfter(60, "a", "b");
+    Membership next = new Membership();
+    next.inherit(membership.toRecord(), Membership.REDIALLED_TICKS);
+    next.update(List.of("a", "b"), List.of());
 
-    assertThat(membership.toRecord().lost()).hasSize(3);
-    assertThat(membership.copies()).isEqualTo(3);
+    List.of("d", "e", "f", "g").forEach(next::remove);
+
+    assertThat(next.copies()).isEqualTo(3);
+    assertThat(next.isLost("c")).isTrue();
   }
 
   private int copiesAfter(int seconds, String... present) {
@@ -108,6 +114,6 @@ class MembershipTest {
       membership.update(List.of(present), List.of());
       membership.tick();
     }
-    return membership.recentCopies();
+    return Math.min(membership.copies(), membership.recent().size());
   }
 }

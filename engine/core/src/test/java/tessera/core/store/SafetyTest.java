@@ -46,12 +46,14 @@ class SafetyTest {
           a b c:away             | UPDATES      | CONFIRMED  | 2      | true
           a b c:away             | UPDATES      | TOO_LITTLE | 3      | false
           a b:lost c:lost        | UPDATES      | CONFIRMED  | 2      | false
-          a b c:away x           | RESULT       | NO_STORE   | 3      | false
-          a b c:lost x           | RESULT       | NO_STORE   | 2      | true
+          a b c:away x           | RESULT       | NO_STORE   | 3      | true
+          a b c:lost x           | RESULT       | NO_STORE   | 3      | true
+          a b c:lost             | RESULT       | NO_STORE   | 3      | false
+          a b c:lost             | RESULT       | CONFIRMED  | 2      | true
           a b c:away             | RECOMPUTABLE | NO_STORE   | 2      | true
           a b c:unreadable       | RECOMPUTABLE | NO_STORE   | 3      | true
           """)
-  void onlyADrainOrAStoreLowersTheCopiesThatUpdatesNeed(
+  void onlyADrainOrAStoreLowersTheCopiesOfWhatCannotBeComputedAgain(
       String disks, Content content, Stored stored, int needed, boolean enough) {
     Safety safety = safety(disks, content, stored);
 
@@ -86,7 +88,9 @@ class SafetyTest {
           a b c                        | UPDATES      | NO_STORE  | a b              | false  | false
           a b c                        | UPDATES      | NO_STORE  | a b c:absent     | false  | false
           a b c                        | UPDATES      | NO_STORE  | a b c:unanswered | false  | false
-          a b c                        | UPDATES      | NO_STORE  | a b c:unknown    | true   | true
+          a b c                        | UPDATES      | NO_STORE  | a b c:unknown    | false  | true
+          a b c                        | UPDATES      | NO_STORE  | a b c:found      | true   | true
+          a b c:lost                   | RESULT       | NO_STORE  | a b              | false  | false
           a b c:unreadable             | UPDATES      | NO_STORE  | a b c            | false  | false
           a b c:lost                   | UPDATES      | NO_STORE  | a b              | false  | false
           a b c:lost                   | UPDATES      | NO_STORE  | a b c            | false  | true
@@ -149,7 +153,9 @@ class SafetyTest {
           a b c:away d              | NO_STORE  | false       | a b c        | false
           a b c:away d              | NO_STORE  | false       | a b c d      | true
           a b c:lost                | NO_STORE  | false       | a b          | false
-          a b c:lost                | NO_STORE  | false       | a b c        | true
+          a b c:lost                | NO_STORE  | false       | a b c        | false
+          a b c                     | NO_STORE  | false       | a b c:unknown | false
+          a b c                     | NO_STORE  | false       | a b c:found  | true
           a b c:lost x              | NO_STORE  | false       | a b x        | true
           a b c x                   | NO_STORE  | false       | a b x        | true
           a b c x:lost              | NO_STORE  | false       | a b x        | false
@@ -177,7 +183,11 @@ class SafetyTest {
           a b c:away d               | UPDATES      | a b c               | a d     | false
           a b:away c:away d          | RECOMPUTABLE | a b c               | a d     | false
           a b:lost c:lost d          | RECOMPUTABLE | a b c               | a d     | true
-          a b:lost c:lost d          | RESULT       | a b c               | a d     | true
+          a b:lost c:lost d          | RESULT       | a b c               | a d     | false
+          a b:lost c:lost d x        | RESULT       | a b c               | a d x   | true
+          a b:lost c:givenUp d       | RESULT       | a b c               | a d     | true
+          a b c:lost x y             | RESULT       | a x y               | a b     | false
+          a b c:lost                 | RESULT       | a b:absent c        | a b     | false
           a b:lost c:lost d          | UPDATES      | a b c               | a d     | false
           a b c                      | UPDATES      | a b:absent c:absent | a b     | true
           a b c                      | UPDATES      | a b c:absent        | a b     | false
@@ -274,6 +284,10 @@ class SafetyTest {
           # disks                 | holders      | drained
           a b c:lost              | a b c        | true
           a b c:lost              | a b:absent c | false
+          a b:lost c:lost         | a:unknown b c | false
+          a b c:lost              | a b:found c  | false
+          a:away b:away c:lost x  | a b x        | false
+          a b c:lost x            | a b x        | true
           a b c:lost d            | a b c        | false
           a b c:lost d            | a b d        | true
           a:lost b:lost c:lost    | a b c        | false
@@ -283,6 +297,39 @@ class SafetyTest {
     assertThat(
             safety(disks, Content.UPDATES, Stored.NO_STORE).mayDoWithout("c", file(disks, holders)))
         .isEqualTo(drained);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          # disks              | content      | holders      | repaired
+          a b c:lost x         | UPDATES      | a b c        | true
+          a b c:lost x         | RESULT       | a b c        | false
+          a b c:lost x         | RESULT       | a b          | true
+          a b c:lost x         | RESULT       | a b x        | false
+          a b c:lost x:lost y  | RESULT       | a b x        | true
+          a b c:lost x y       | RESULT       | a x y        | true
+          a b c x              | RESULT       | a b x        | true
+          a b c:full x         | RESULT       | a b x        | false
+          a b c:full x         | UPDATES      | a b c        | false
+          a b c:full x         | UPDATES      | a b c:absent | true
+          a b c:lost x         | RECOMPUTABLE | a b          | false
+          """)
+  void controllerStandsInForJustAsLongAsTooFewWorkersCanWrite(
+      String disks, Content content, String holders, boolean repaired) {
+    assertThat(safety(disks, content, Stored.NO_STORE).lacksCopies(file(disks, holders)))
+        .isEqualTo(repaired);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a b c,true", "a b c:found,false", "a b c:unknown,false"})
+  void noticeEndsOnlyOnceTheCopiesThatStayAreIntact(String holders, boolean handedOver) {
+    String disks = "a:notice b c";
+
+    assertThat(safety(disks, Content.RESULT, Stored.NO_STORE).isHandedOver(file(disks, holders)))
+        .isEqualTo(handedOver);
   }
 
   private static Safety safety(String disks, Content content, Stored stored) {
@@ -297,23 +344,23 @@ class SafetyTest {
     }
     List<Disk> members =
         disks.values().stream().filter(it -> it.kind() == Kind.WORKER && !it.drained()).toList();
-    long recent = members.stream().filter(it -> it.state() != State.LOST).count();
     long standIns =
         disks.values().stream().filter(it -> it.kind() == Kind.CONTROLLER && it.isLive()).count();
-    return new Disks(
-        disks, Math.clamp(members.size(), 1, 3), Math.clamp(recent, 1, 3), (int) standIns);
+    return new Disks(disks, Math.clamp(members.size(), 1, 3), (int) standIns);
   }
 
   private static Disk disk(Kind kind, String state) {
     return switch (state) {
-      case "" -> new Disk(kind, State.READABLE, Departure.NONE, false);
+      case "" -> new Disk(kind, State.SOUND, Departure.NONE, false);
       case ":away" -> new Disk(kind, State.AWAY, Departure.NONE, false);
       case ":lost" -> new Disk(kind, State.LOST, Departure.NONE, false);
       case ":unreadable" -> new Disk(kind, State.UNREADABLE, Departure.NONE, false);
-      case ":notice" -> new Disk(kind, State.READABLE, Departure.REQUESTED, false);
-      case ":exits" -> new Disk(kind, State.READABLE, Departure.MAY_EXIT, false);
-      case ":drained" -> new Disk(kind, State.READABLE, Departure.REQUESTED, true);
-      case ":released" -> new Disk(kind, State.READABLE, Departure.RELEASED, true);
+      case ":full" -> new Disk(kind, State.UNWRITABLE, Departure.NONE, false);
+      case ":givenUp" -> Disk.GIVEN_UP;
+      case ":notice" -> new Disk(kind, State.SOUND, Departure.REQUESTED, false);
+      case ":exits" -> new Disk(kind, State.SOUND, Departure.MAY_EXIT, false);
+      case ":drained" -> new Disk(kind, State.SOUND, Departure.REQUESTED, true);
+      case ":released" -> new Disk(kind, State.SOUND, Departure.RELEASED, true);
       default -> throw new IllegalArgumentException(state);
     };
   }
@@ -325,7 +372,14 @@ class SafetyTest {
   private static FileCopies file(String disks, String holders, int cellBytes) {
     List<FileCopies.Copy> copies =
         Arrays.stream(holders.split(" ")).map(each -> copy(disks(disks), each)).toList();
-    List<String> names = copies.stream().map(FileCopies.Copy::holder).toList();
+    List<String> names =
+        copies.stream()
+            .map(
+                it ->
+                    it.disk().kind() == Kind.CONTROLLER
+                        ? Holders.nameOfDisk(it.holder())
+                        : it.holder())
+            .toList();
     var saved = new Manifest.SavedFile(new SavedFileName(1, 0), names, cellBytes, 1 << 20);
     return new FileCopies(saved, copies, FileCopies.Shared.NO);
   }
@@ -335,7 +389,13 @@ class SafetyTest {
     Disk disk = disks.of(holder);
     Presence presence =
         switch (text.substring(1)) {
-          case "" -> disk.state() == State.READABLE ? Presence.PRESENT : Presence.UNKNOWN;
+          case "" ->
+              switch (disk.state()) {
+                case SOUND, UNWRITABLE -> Presence.INTACT;
+                case UNREADABLE -> Presence.UNANSWERED;
+                case AWAY, LOST -> Presence.UNKNOWN;
+              };
+          case ":found" -> Presence.FOUND;
           case ":absent" -> Presence.ABSENT;
           case ":unanswered" -> Presence.UNANSWERED;
           case ":unknown" -> Presence.UNKNOWN;

@@ -35,6 +35,11 @@ public final class Damage {
     onRelease = check;
   }
 
+  /** An operator is about to drain it. */
+  public void noteDrain(Machine worker) {
+    drained.add(worker);
+  }
+
   public boolean isGoneForGood(Machine machine) {
     return goneForGood.contains(machine);
   }

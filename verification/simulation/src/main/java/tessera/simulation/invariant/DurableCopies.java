@@ -41,11 +41,16 @@ final class DurableCopies implements Observer {
     if (inStore.isPresent() && checkpointFile.isShared()) {
       return List.of(new Place(STORE, inStore.get() + file));
     } else if (spec.checkpoints().isEmpty()) {
-      String location = Cluster.STATE + "/checkpoint-files/" + Long.toHexString(job) + file;
-      return checkpointFile.holders().stream().map(holder -> new Place(holder, location)).toList();
+      return placesOnDisks(job, checkpointFile);
     }
     String directory = spec.name() + "-" + Long.toHexString(spec.submission());
     return List.of(new Place(STORE, spec.checkpoints() + "/" + directory + file));
+  }
+
+  static List<Place> placesOnDisks(long dataset, Manifest.SavedFile file) {
+    String location =
+        "%s/checkpoint-files/%x/%s".formatted(Cluster.STATE, dataset, file.name().fileName());
+    return file.holders().stream().map(holder -> new Place(holder, location)).toList();
   }
 
   String holderOf(Machine machine, Disk disk) {

@@ -195,12 +195,6 @@ public final class PublishedMeansDurable extends Invariant implements Observer {
   }
 
   private static List<Place> placesOf(Manifest manifest, Manifest.SavedFile checkpointFile) {
-    String location =
-        Cluster.STATE
-            + "/checkpoint-files/"
-            + Long.toHexString(manifest.id())
-            + "/"
-            + checkpointFile.name().fileName();
-    return checkpointFile.holders().stream().map(holder -> new Place(holder, location)).toList();
+    return DurableCopies.placesOnDisks(manifest.id(), checkpointFile);
   }
 }

@@ -44,6 +44,7 @@ public final class SavedMeansDurable extends Invariant implements Observer {
   private final AnsweredCalls answered;
   private final Map<String, Saved> byJob = new TreeMap<>();
   private final Map<String, Set<Long>> roundsRecorded = new HashMap<>();
+  private final Map<String, Set<Long>> roundsOfTurnsToStore = new HashMap<>();
   private final Map<String, Long> roundsAnnounced = new HashMap<>();
 
   /** By the key under which a job's epochs are recorded. */
@@ -133,6 +134,15 @@ public final class SavedMeansDurable extends Invariant implements Observer {
         roundsAnnounced.put(job, round);
       }
       case "checkpoint_lost", "done" -> roundsAnnounced.remove(job);
+      case "note" -> {
+        // The client may hear of an earlier checkpoint only after the turn has been recorded.
+        for (long round : roundsOfTurnsToStore.getOrDefault(job, Set.of())) {
+          String told = "Restoring round %d from the store".formatted(round);
+          if (event.get("message").orElse("").startsWith(told)) {
+            roundsAnnounced.put(job, round);
+          }
+        }
+      }
       case "recovery", "moved" -> {
         long round = Long.parseLong(event.get("from_round").orElseThrow());
         if (round < roundsAnnounced.getOrDefault(job, 0L)) {
@@ -267,6 +277,9 @@ public final class SavedMeansDurable extends Invariant implements Observer {
       checkRelocation(before, after);
     }
     roundsAnnounced.put(before.spec.name(), after.round());
+    roundsOfTurnsToStore
+        .computeIfAbsent(before.spec.name(), _ -> new HashSet<>())
+        .add(after.round());
   }
 
   /** Re-replication must leave the same chains of the same bytes. */

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import tessera.simulation.CopiesTest;
 import tessera.simulation.DrainAfterRestartTest;
+import tessera.simulation.LostWorkersTest;
 import tessera.simulation.PublishedTablesTest;
 import tessera.simulation.Simulation;
 import tessera.simulation.SimulationTest;
@@ -226,7 +227,7 @@ class PlantedBugsTest {
           new PlantedBug(
               "re-replication that makes only two copies",
               "core/store/Repair",
-              "possibleCopies + safety.standInsNeeded(), targets -> safety.mayMoveTo(census.of(file), targets)",
+              "possibleCopies, targets -> safety.mayMoveTo(census.of(file), targets)",
               "Math.min(2, possibleCopies), targets -> targets.size() >= Math.min(2, possibleCopies)",
               "SavedMeansDurable"),
           new PlantedBug(
@@ -462,8 +463,8 @@ scheduler.schedule(LENGTH, () -> {
       delimiter = '|',
       textBlock =
           """
-          core/store/Membership | ticks > Store.GRACE_TICKS | ticks > 0 | drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts
-          core/store/Safety | Math.max(kept, enough) | enough | workersThatTheLeaderBrieflyLosesCostNoFileACopy
+          core/store/Safety | disks.replicationFactor() - inStore | workers | drainLeavesNoFileWithTwoCopiesWhileAFourthWorkerRestarts
+          core/store/Safety | holders.size() >= enough | holders.size() >= least() | workersThatTheLeaderBrieflyLosesCostNoFileACopy
           """)
   void forgettingAnAbsentWorkerAtOnceIsCaught(
       String source, String right, String wrong, String test, @TempDir Path classes)
@@ -480,12 +481,30 @@ scheduler.schedule(LENGTH, () -> {
         new PlantedBug(
             "an update that is acknowledged on two disks while a third worker is cut off",
             "core/store/Membership",
-            "lost.size() > Math.min(ReplicaSet.COPIES, size - present.size())",
+            "lost.size() > size - present.size()",
             "lost.size() > 0",
             "AcknowledgedSurvivesTwoDisks"),
         ThreeDisksTest.class,
         "updateThatIsAcknowledgedWhileAWorkerIsCutOffSurvivesBothOtherDisks",
         classes);
+  }
+
+  /** Each lost data in 0.4.0. The invariant must see it before any disk is lost. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          core/store/Repair | case SCRUBBING -> isOwn | case SCRUBBING -> true | drainOfALostWorkerWaitsWhileTheOthersAreBackWithEmptyDisks
+          core/store/Membership | lost.size() > size - present.size() | lost.size() > Math.min(3, size - present.size()) | firstOfFourLostWorkersStillCountsOnceTheOthersAreDrained
+          core/store/Safety | (isIrreplaceable && !disk.drained()) | (data.content == Content.UPDATES && !disk.drained()) | repairBesideTwoLostWorkersKeepsTheirCopiesOfATableWithoutAThirdDisk
+          core/store/Safety | isIrreplaceable ? disks.replicationFactor() - inStore : 1 | data.hadAllCopies && data.content == Content.RESULT ? 1 : isIrreplaceable ? disks.replicationFactor() - inStore : 1 | tableKeepsAControllersCopyWhenOneOfTwoLostWorkersReturns
+          """)
+  void copyThatIsLostToADrainOrARepairIsCaught(
+      String source, String right, String wrong, String test, @TempDir Path classes)
+      throws Exception {
+    PlantedBug bug = new PlantedBug(test, source, right, wrong, "OnlyADrainLowersCopies");
+    assertCaught(bug, LostWorkersTest.class, test, classes);
   }
 
   /** The same bug as in {@link #BUGS}, which a directed test must catch too. */

@@ -245,6 +245,7 @@ public final class HeldReplies {
   }
 
   private boolean isDelayed() {
-    return !held.isEmpty() && now - held.getFirst().sinceTick > PATIENCE_TICKS;
+    return (!held.isEmpty() && now - held.getFirst().sinceTick > PATIENCE_TICKS)
+        || dataset.supersededTicks() > PATIENCE_TICKS;
   }
 }

@@ -506,6 +506,14 @@ final class CheckpointCoordinator implements Dataset.Owner {
     return metadata.isIrreplaceable() ? Safety.Content.RESULT : Safety.Content.RECOMPUTABLE;
   }
 
+  @Override
+  public String takeStore(StoreLayout offered, long id) {
+    Term.Changes changes = metadata.givenStore.changeTo(new JobMetadata.GivenStore());
+    metadata.submitted.set(metadata.job().mapSpec(it -> it.withStore(offered.store())), changes);
+    metadata.term.write(changes);
+    return StoreLayout.checkpointOf(metadata.spec()).orElseThrow();
+  }
+
   /** When re-replication last replaced a file. */
   OptionalLong relocatedNanos() {
     return relocatedNanos;

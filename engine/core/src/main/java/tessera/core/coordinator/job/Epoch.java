@@ -179,7 +179,7 @@ final class Epoch {
     if (!exits.isEmpty()) {
       return Optional.of(new ExecutorsExited(stepPlace, exits));
     }
-    barrier.offerOtherHolders(checkpoints.dataset.otherHolders(this::has));
+    barrier.offerOtherHolders(checkpoints.dataset.otherHolders(this::has, tables.isWriting()));
     checkpoints.tick(executors.addresses().keySet());
     tables.tick();
     if (tables.makesADrainWaitForTheStore(plan.members())) {

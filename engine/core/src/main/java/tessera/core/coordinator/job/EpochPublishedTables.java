@@ -243,23 +243,25 @@ final class EpochPublishedTables {
           copyToStore(dataset, safe, basis, barrier.scope, () -> done.accept(safe));
         };
     pin(dataset, manifest);
-    TopUp topUp = dataset.topUp(manifest);
-    if (metadata.spec().store().isEmpty()) {
-      topUp.askControllers();
+    if (!metadata.spec().store().isEmpty() || inheritedCopy(basis).isPresent()) {
+      dataset.expectStore();
     }
-    writing = Optional.of(new Writing(topUp, barrier.scope, copied));
+    writing = Optional.of(new Writing(dataset.topUp(manifest), barrier.scope, copied));
     tick();
+  }
+
+  /** What a store has must stay there, though the job that carries it over names none. */
+  private Optional<StoreCopy> inheritedCopy(Basis basis) {
+    return basis.carriedOver.stream()
+        .flatMap(each -> each.storeCopy().stream())
+        .findFirst()
+        .filter(_ -> metadata.spec().store().isEmpty());
   }
 
   private void copyToStore(
       Dataset dataset, Manifest safe, Basis basis, Scope scope, Runnable done) {
     JobSpec spec = metadata.spec();
-    // What a store has must stay there, though the job that carries it over names none.
-    Optional<StoreCopy> inherited =
-        basis.carriedOver.stream()
-            .flatMap(each -> each.storeCopy().stream())
-            .findFirst()
-            .filter(_ -> spec.store().isEmpty());
+    Optional<StoreCopy> inherited = inheritedCopy(basis);
     Optional<StoreLayout> layout =
         StoreLayout.of(inherited.map(copy -> spec.withStore(copy.location())).orElse(spec));
     if (layout.isEmpty()) {
