@@ -582,7 +582,7 @@ class RecordsInStoreTest extends RecordsCluster {
     both.forEach(it -> it.controllers().getFirst().delayTasks("import-records", 10 * SECOND));
     await(() -> both.stream().allMatch(it -> it.ensemble().metadata().containsKey(IMPORTING)));
     world.eventQueue().runFor(SECOND);
-    world.shared().health().stallListings(20 * SECOND);
+    world.shared().health().stallUnder(RECORDS + "/cluster/owners", 20 * SECOND);
     await(() -> world.shared().filesUnder(RECORDS + "/cluster/owners").size() > 1);
 
     client.ask(adding(1), replies::add);
