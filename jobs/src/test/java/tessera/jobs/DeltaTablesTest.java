@@ -40,6 +40,7 @@ class DeltaTablesTest {
           i | decimal(12,2) | i * 0.1 = 0.3 AND i LIKE '3.00'
           d | decimal(12,3) | d = 0.3 AND d LIKE '0.300'
           t | timestamp_ntz | t = TIMESTAMP '2027-01-04 00:00:00'
+          t | date | CAST(t AS VARCHAR) = '2027-01-04' AND t < TIMESTAMP '2027-01-04 00:00:01'
           p | float | p = 0.1 AND p * 3 = 0.3
           p | double | p = 0.1 AND p * 3 > 0.3
           """)

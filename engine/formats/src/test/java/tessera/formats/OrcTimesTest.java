@@ -101,7 +101,8 @@ class OrcTimesTest {
 
           @Override
           public void accept(RecordBatch batch) {
-            times.addAll(Arrays.asList(batch.column(0).times).subList(0, batch.count()));
+            Arrays.stream(batch.column(0).times, 0, batch.count())
+                .forEach(time -> times.add((Instant) time));
           }
         });
     return times;

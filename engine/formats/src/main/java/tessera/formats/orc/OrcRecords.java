@@ -286,7 +286,7 @@ public final class OrcRecords implements RecordFormat {
           case LongColumnVector whole when into.type == ValueType.TEXT ->
               batch.setText(into, index, UTF_8.encode(Long.toString(whole.vector[at])));
           case LongColumnVector days when into.type == ValueType.TIME ->
-              into.times[index] = Instant.ofEpochSecond(days.vector[at] * 86_400);
+              into.times[index] = LocalDate.ofEpochDay(days.vector[at]);
           case LongColumnVector whole -> into.integers[index] = whole.vector[at];
           case TimestampColumnVector time when into.type == ValueType.TIME ->
               into.times[index] =

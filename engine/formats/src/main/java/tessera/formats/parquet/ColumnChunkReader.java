@@ -6,7 +6,9 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.temporal.ChronoUnit;
+import java.time.temporal.Temporal;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.column.ColumnDescriptor;
@@ -352,14 +354,15 @@ final class ColumnChunkReader {
     return Long.toString((long) value);
   }
 
-  private Instant time() {
+  private Temporal time() {
     if (physicalType == PrimitiveTypeName.INT96) {
       NanoTime stored = NanoTime.fromBinary(values().getBinary());
       return Instant.EPOCH
           .plus(stored.getJulianDay() - JULIAN_DAY_OF_EPOCH, ChronoUnit.DAYS)
           .plusNanos(stored.getTimeOfDayNanos());
     }
-    return Instant.EPOCH.plus(integer(), timeUnit);
+    return (timeUnit == ChronoUnit.DAYS ? LocalDate.EPOCH : Instant.EPOCH)
+        .plus(integer(), timeUnit);
   }
 
   private long integer() {

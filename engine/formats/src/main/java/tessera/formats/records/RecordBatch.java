@@ -3,7 +3,7 @@ package tessera.formats.records;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.time.Instant;
+import java.time.temporal.Temporal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -40,7 +40,8 @@ public final class RecordBatch {
 
     public double[] reals = {};
 
-    public Instant[] times = {};
+    /** Each is an Instant, or a LocalDate. */
+    public Temporal[] times = {};
 
     /** If not null, it holds the elements of these lists. A null among them is NaN. */
     public float @Nullable [] floats;
@@ -94,7 +95,7 @@ public final class RecordBatch {
         case REAL ->
             hasDecimals() ? decimals[index].toPlainString() : Double.toString(reals[index]);
         case UINT64 -> Long.toUnsignedString(integers[index]);
-        case TIME -> times[index].toString();
+        case TIME -> Values.time(times[index]).toString();
         case BOOLEAN -> Boolean.toString(integers[index] != 0);
         default -> Long.toString(integers[index]);
       };

@@ -103,7 +103,7 @@ public final class TableColumns {
     } else if (into.type == ValueType.TEXT) {
       batch.setText(into, record, ByteBuffer.wrap(value.getBytes(UTF_8)));
     } else if (into.type == ValueType.TIME) {
-      into.times[record] = Values.time(value);
+      into.times[record] = value.contains(":") ? Values.time(value) : Values.date(value);
     } else if (into.type == ValueType.REAL) {
       fillReal(Objects.requireNonNull(declared.get(column)), value, into, record);
     } else {
