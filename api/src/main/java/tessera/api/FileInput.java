@@ -52,12 +52,13 @@ public record FileInput(
     public Syntax withListsFrom(Options options) {
       options.describe(
           "--list-separator", "What joins the targets within one field, such as , or @@; or none.");
-      Optional<String> given = options.optionalText("--list-separator").map(Syntax::spelt);
+      Optional<String> given = options.optionalText("--list-separator");
       if (given.filter(sign -> !sign.matches("[^\"\\r\\n]+")).isPresent()) {
         throw new BadInputException(
-            "--list-separator: expected text without quotes or line breaks");
+            "--list-separator: expected text without quotes or line breaks, or \\n");
       }
-      return new Syntax(separator, comment, headerLine, given.orElse(""));
+      String sign = given.map(text -> spelt(text).replace("\\n", "\n")).orElse("");
+      return new Syntax(separator, comment, headerLine, sign);
     }
 
     private static String spelt(String text) {

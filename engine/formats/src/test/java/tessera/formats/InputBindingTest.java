@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -28,17 +29,17 @@ import tessera.formats.edges.EdgeReader.Columns;
 import tessera.formats.vectors.PointTable;
 import tessera.protocol.Volumes;
 
-/** An input's dialect is bound from one file, once, and holds in every split. */
+/** An input's dialect is bound once, from few files, and holds in every split. */
 class InputBindingTest {
   @TempDir Path directory;
 
   private final ObservedStore store = new ObservedStore();
 
   @Test
-  void oneFileIsOpenedForEachSuffix() throws IOException {
+  void oneLongFileIsOpenedForEachSuffix() throws IOException {
     for (int part = 0; part < 100; part++) {
-      Files.writeString(directory.resolve("part-%d.%d".formatted(part, part)), "1;2\n");
-      Files.writeString(directory.resolve("part-%d.csv".formatted(part)), "1,2\n");
+      Files.writeString(directory.resolve("part-%d.%d".formatted(part, part)), "1;2\n".repeat(64));
+      Files.writeString(directory.resolve("part-%d.csv".formatted(part)), "1,2\n".repeat(64));
     }
 
     List<Split> splits = bind(store);
@@ -50,6 +51,16 @@ class InputBindingTest {
             split ->
                 split.dialect().orElseThrow().separator()
                     == (split.location().endsWith(".csv") ? ',' : ';'));
+  }
+
+  @Test
+  void fewOfManyShortFilesAreOpened() throws IOException {
+    for (int part = 0; part < 100; part++) {
+      Files.writeString(directory.resolve("part-" + part), "1;2\n");
+    }
+
+    assertThat(bind(store)).allMatch(split -> split.dialect().orElseThrow().separator() == ';');
+    assertThat(store.calls).filteredOn("open"::equals).hasSize(8);
   }
 
   @Test
@@ -81,6 +92,19 @@ class InputBindingTest {
 
     assertThat(recorded.counts()).containsEntry("vectors", 2L).containsEntry("dimensions", 2L);
     assertThat(store.calls).filteredOn("open"::equals).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"sku\t[%s]\n", "sku,\"[%s]\"\n"})
+  void listThatIsLongerThanTheFirstLinesIsOneVector(String form) throws IOException {
+    String line = form.formatted(String.join(",", Collections.nCopies(3072, "0.123456789012")));
+    Path file = Files.writeString(directory.resolve("vectors.txt"), line.repeat(2));
+    Points points = new Points(0, "vectors", FileInput.of(file.toString()), false);
+    Supplier<PointTable> table = () -> new PointTable(points, store, InlineWorkers.localFiles());
+
+    assertThat(new InlineWorkers<>(table, 1).load(Optional.empty(), 0).counts())
+        .containsEntry("vectors", 2L)
+        .containsEntry("dimensions", 3072L);
   }
 
   /** The text is longer than a reader's buffer, so that copies lie across its ends too. */
@@ -146,6 +170,6 @@ class InputBindingTest {
   private List<Split> bind(FileStore files) throws IOException {
     EdgeReader reader = Storage.links(files);
     FileInput input = Read.input(directory);
-    return reader.bind(input, reader.split(input, 100), Columns.LINKS, /* textIds= */ false);
+    return reader.bind(input, reader.split(input, 1000), Columns.LINKS, /* textIds= */ false);
   }
 }

@@ -46,10 +46,13 @@ final class SeedSets {
 
   private static final Pattern NUMBER_AND_COMMENT = Pattern.compile("-?[0-9]+#");
 
+  private static final Pattern SPACED_ID = Pattern.compile("[^\t ][^\t]* [^\t ]+\t[^\t]+");
+
   private record Named(String set, boolean hasComment) {}
 
   /** The names of the sets, as far as the file could be read. */
-  private record Found(List<String> names, Optional<BadInputException> failure) {}
+  private record Found(
+      List<String> names, boolean hasComment, Optional<BadInputException> failure) {}
 
   private record Seed(int set, byte[] id, double weight) {}
 
@@ -119,23 +122,51 @@ final class SeedSets {
   static List<String> namesIn(Records.Reader reader, GraphInput graph, String location) {
     FileInput files = filesOf(graph, location);
     boolean numeric = graph.ids() == GraphInput.Ids.NUMBERS;
+    if (!numeric && startsWithSpacedId(reader, files)) {
+      return List.of();
+    }
     Found found = find(reader, files, numeric);
     if (found.failure.isPresent()) {
       // A first line such as "#seeds of 2027" is in doubt only if sets follow it.
       FileInput commented =
           files.withSyntax(new FileInput.Syntax(files.syntax().separator(), "#", ""));
-      if (!found.names.isEmpty() || !find(reader, commented, numeric).names.isEmpty()) {
+      if (!found.names.isEmpty()
+          || (found.hasComment && !find(reader, commented, numeric).names.isEmpty())) {
         throw found.failure.get();
       }
     }
     return found.names;
   }
 
-  private static Found find(Records.Reader reader, FileInput files, boolean numeric) {
-    Set<String> names = new TreeSet<>();
+  /** Blanks would make a set and an id of {@code New York<TAB>2}. */
+  private static boolean startsWithSpacedId(Records.Reader reader, FileInput files) {
+    List<String> first = new ArrayList<>();
     try {
       reader.forEach(
-          rows(files, row -> named(row, numeric)),
+          Records.lines(files, line -> line.getString(0)),
+          line -> {
+            if (!line.isBlank() && !line.startsWith("#") && first.add(line)) {
+              throw new BadInputException("the first line is enough");
+            }
+          });
+    } catch (BadInputException _) {
+      // Any real fault shows again when the seeds are read.
+    }
+    return files.syntax().separator().isEmpty()
+        && first.stream().anyMatch(SPACED_ID.asMatchPredicate());
+  }
+
+  private static Found find(Records.Reader reader, FileInput files, boolean numeric) {
+    Set<String> names = new TreeSet<>();
+    boolean[] hasComment = {false};
+    try {
+      reader.forEach(
+          rows(
+              files,
+              row -> {
+                hasComment[0] |= row.getString(0).startsWith("#");
+                return named(row, numeric);
+              }),
           row -> {
             if (names.isEmpty() && row.hasComment) {
               throw new BadInputException(files.name() + ": begins with a single seed");
@@ -145,16 +176,18 @@ final class SeedSets {
                       .formatted(files.name(), MAX_SETS));
             }
           });
-      return new Found(List.copyOf(names), Optional.empty());
+      return new Found(List.copyOf(names), hasComment[0], Optional.empty());
     } catch (BadInputException e) {
-      return new Found(List.copyOf(names), Optional.of(e));
+      return new Found(List.copyOf(names), hasComment[0], Optional.of(e));
     }
   }
 
   /** Looks closely at what may be a comment, so that not any three words pass for a seed. */
   private static Named named(Fields row, boolean numeric) {
     String set = row.getString(0);
-    if (set.startsWith("#")) {
+    if (set.contains("://")) {
+      throw new BadRecordException("the name of a set, and not a URL");
+    } else if (set.startsWith("#")) {
       var _ = weightOf(row);
       if (numeric) {
         var _ = row.getDouble(1);

@@ -13,9 +13,9 @@ import tessera.protocol.Since;
  * @param quotes whether any field of CSV, or of rows between tabs, may be in quotes
  * @param padded whether spaces around a field, and quotes that a writer of TSV added, are no part
  *     of it
- * @param firstLine that of the file which it was bound from. Empty if the files' writer stated it,
- *     so that nothing in them is in doubt
- * @param ids those of that file's first records
+ * @param firstLine the header of the file which it was bound from, or else its first usual record.
+ *     Empty if the files' writer stated it, so that nothing in them is in doubt
+ * @param ids those of the input's first records
  */
 public record Dialect(
     Splitting splitting,
@@ -50,15 +50,27 @@ public record Dialect(
 
   /** What the first records of an input have as ids. It tells which later lines are in doubt. */
   public enum Ids {
-    /** Each of their links has a URL, as in a crawl. */
+    /** Their links have a URL, at either end. */
     URLS,
     /** Some have a number. */
     NUMBERS,
-    OTHER
+    OTHER,
+    /** Their links lead from URLs to URLs. */
+    @Since(12)
+    ONLY_URLS;
+
+    /** Whether the input is taken for a crawl. */
+    public boolean haveUrls() {
+      return this == URLS || this == ONLY_URLS;
+    }
   }
 
-  /** What the first lines of files have in common if one writer wrote them. */
-  public record Shape(int fields, List<Trait> traits) {}
+  /**
+   * What the first lines of files have in common if one writer wrote them.
+   *
+   * @param names those that a stated header gives the ids, in lower case; otherwise none
+   */
+  public record Shape(int fields, List<Trait> traits, @Since(12) List<String> names) {}
 
   /** Something about a line on which a binding depends. */
   public enum Trait {
@@ -86,8 +98,19 @@ public record Dialect(
         Ids.OTHER);
   }
 
-  public Dialect withIds(Ids found) {
-    return new Dialect(splitting, separator, comment, quotes, padded, firstLine, found);
+  /** The same, as it was bound from such lines. */
+  public Dialect boundFrom(Shape line, Ids found) {
+    return new Dialect(splitting, separator, comment, quotes, padded, Optional.of(line), found);
+  }
+
+  /** Whether the line that it was bound from has this trait. */
+  public boolean has(Trait trait) {
+    return firstLine.filter(shape -> shape.traits().contains(trait)).isPresent();
+  }
+
+  /** How many fields that line has, or 0. */
+  public int fields() {
+    return firstLine.map(Shape::fields).orElse(0);
   }
 
   /** Whether it is {@link #stated}. */

@@ -357,14 +357,20 @@ record ColumnChoice(
   }
 
   private List<Integer> sourceAndTarget() {
-    for (List<String> names : EdgeColumnNames.USUAL) {
-      if (names.stream().allMatch(schema::stores)) {
-        return schema.resolve(names);
-      }
-    }
     List<String> names = schema.fields().stream().map(Schema.Field::name).toList();
-    Optional<List<Integer>> named = EdgeColumnNames.sourceAndTarget(names);
-    if (named.isPresent() && !rules.isEarlier()) {
+    Optional<List<Integer>> named =
+        EdgeColumnNames.USUAL.stream()
+            .filter(usual -> usual.stream().allMatch(schema::stores))
+            .findFirst()
+            .map(schema::resolve)
+            .or(() -> EdgeColumnNames.sourceAndTarget(names).filter(_ -> !rules.isEarlier()));
+    if (named.isPresent()) {
+      List<String> ends = named.get().stream().map(schema::nameOf).toList();
+      if (!rules.isEarlier() && EdgeColumnNames.mayBeTimes(ends, names)) {
+        throw refusal(
+            "%s may be times, and two others of %s the ids; choose source and target with --columns A,B"
+                .formatted(String.join(" and ", ends), schema));
+      }
       return named.get();
     } else if (!schema.isTyped()
         && (names.size() == 2 || names.size() == 3)

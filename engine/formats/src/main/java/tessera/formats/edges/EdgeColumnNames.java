@@ -90,6 +90,27 @@ final class EdgeColumnNames {
   }
 
   /**
+   * Whether these names of source and target may bound a link's time instead. They may beside two
+   * names such as {@code node1} and {@code node2}, and {@code start} may after any two of ids.
+   */
+  static boolean mayBeTimes(List<String> ends, List<String> names) {
+    String pair = String.join(" ", ends).toLowerCase(Locale.ROOT);
+    List<String> stems =
+        names.stream()
+            .map(name -> name.toLowerCase(Locale.ROOT).replaceAll("[0-9]|[\\W_][abij]$", ""))
+            .toList();
+    boolean twins =
+        matching(stems, ID_NAME).stream()
+            .anyMatch(at -> Collections.frequency(stems, stems.get(at)) > 1);
+    long before =
+        names.stream()
+            .takeWhile(name -> !ends.contains(name))
+            .filter(name -> !isWeight(name) && !ROW_NUMBER.matcher(name).matches())
+            .count();
+    return pair.equals("start end") ? twins || before > 1 : pair.equals("from to") && twins;
+  }
+
+  /**
    * The positions of a redirect's ends. Of just two names, one may give no direction, as in {@code
    * canonical,url}.
    */

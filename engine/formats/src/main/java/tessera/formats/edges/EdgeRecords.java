@@ -369,6 +369,11 @@ abstract sealed class EdgeRecords implements RecordSink
     return false;
   }
 
+  /** Whether an id is what R or a database writes for none, where it cannot be a page. */
+  boolean isNullWord(RecordBatch batch, int record, int index) {
+    return false;
+  }
+
   private void take(RecordBatch batch, int record, List<BatchFields> views, boolean isEmpty) {
     boolean continues = batch.continuesRow(record);
     if (continues && badSource) {
@@ -390,7 +395,12 @@ abstract sealed class EdgeRecords implements RecordSink
         setSource(batch, record);
       }
       badSource = false;
-      listed |= !isEmpty && passesWhere(record) && isKept(views, record) && readEdge(batch, record);
+      listed |=
+          !isEmpty
+              && !isNullWord(batch, record, 1)
+              && passesWhere(record)
+              && isKept(views, record)
+              && readEdge(batch, record);
     } catch (BadRecordException e) {
       batch.reject(record, column, String.valueOf(e.getMessage()));
       // A bad link in a row costs only itself. So does any link to a page without a group,
@@ -474,7 +484,9 @@ abstract sealed class EdgeRecords implements RecordSink
   private void requireId(RecordBatch batch, int record, int index) {
     column = index;
     RecordBatch.Column ids = batch.column(index);
-    if (ids.missing[record] || (refusesEmptyIds && ids.starts[record] == ids.ends[record])) {
+    if (ids.missing[record]
+        || (refusesEmptyIds && ids.starts[record] == ids.ends[record])
+        || (index == 0 && isNullWord(batch, record, 0))) {
       throw new BadRecordException("an id");
     }
   }

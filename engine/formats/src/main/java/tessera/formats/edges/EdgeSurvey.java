@@ -4,11 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -40,6 +39,8 @@ public record EdgeSurvey(
   /** Fewer records than this may look alike by chance. */
   private static final int FEW_RECORDS = 2;
 
+  private static final int SAMPLED_SPLITS = 8;
+
   private static final Pattern LIST_SEPARATOR = Pattern.compile("[,;|]");
 
   /** How the split's file would be read. */
@@ -56,7 +57,7 @@ public record EdgeSurvey(
    */
   public void run(List<Split> splits, Consumer<String> notes) throws IOException {
     List<Split> files = filesAmong(splits);
-    refuseLists(files);
+    judgeFirstLinks(files);
     if (files.isEmpty()
         || (kindOf(files.getFirst()) == InputKind.PARQUET
             && !hasOptionalColumns(files.getFirst()))) {
@@ -87,20 +88,26 @@ public record EdgeSurvey(
     }
   }
 
-  /** Looks at the first file of each binding, whose splits share one dialect. */
-  private void refuseLists(List<Split> files) throws IOException {
-    Set<Dialect> seen = Collections.newSetFromMap(new IdentityHashMap<>());
-    for (Split file : textIds && !options.rows() ? files : List.<Split>of()) {
-      if (file.dialect()
-          .filter(each -> each.firstLine().isPresent() && seen.add(each))
-          .isPresent()) {
-        Sample sample = new Sample();
-        try {
-          records.sample(List.of(file), sample.sinkFor(file));
-        } finally {
-          // Lists come before the bad record that an empty one is.
-          new FirstTargets(sample.sources, sample.targets).refuseLists(file);
+  /** Looks at the first links of each binding, whose splits share one dialect. */
+  private void judgeFirstLinks(List<Split> files) throws IOException {
+    var bindings = new IdentityHashMap<Dialect, List<Split>>();
+    for (Split file : textIds ? files : List.<Split>of()) {
+      file.dialect()
+          .filter(each -> each.firstLine().isPresent())
+          .ifPresent(each -> bindings.computeIfAbsent(each, _ -> new ArrayList<>()).add(file));
+    }
+    Comparator<List<Split>> inOrder = Comparator.comparing(parts -> parts.getFirst().location());
+    for (List<Split> parts : bindings.values().stream().sorted(inOrder).toList()) {
+      Sample sample = new Sample();
+      try {
+        for (int at = 0;
+            at < Math.min(parts.size(), SAMPLED_SPLITS) && sample.seen <= FirstLinks.WANTED;
+            at++) {
+          records.sample(List.of(parts.get(at)), sample.sinkFor(parts.get(at)));
         }
+      } finally {
+        // Lists come before the bad record that an empty one is.
+        new FirstLinks(sample.sources, sample.targets).judge(parts.getFirst());
       }
     }
   }
@@ -321,7 +328,7 @@ public record EdgeSurvey(
       hasRecord = true;
       seen += edges.count();
       // The first line may come alone.
-      if (seen > FirstTargets.WANTED || untilTarget) {
+      if (seen > FirstLinks.WANTED || untilTarget) {
         endAtRecord();
       }
     }

@@ -1,6 +1,8 @@
 package tessera.formats.edges;
 
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import tessera.api.Row;
 import tessera.formats.edges.EdgeReader.Columns;
 
@@ -24,6 +26,12 @@ final class LineFields {
 
   private static final long EXACT_DOUBLES = 1L << 53;
 
+  /** As many as {@code %g} and spreadsheets round a number to. */
+  private static final int ROUNDED_DIGITS = 6;
+
+  private static final Pattern DECIMAL =
+      Pattern.compile("[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]{1,3})?");
+
   private final Columns kind;
   private final SeenIds seen;
 
@@ -33,7 +41,9 @@ final class LineFields {
   /** Starts a comment anywhere in a line. */
   int comment = '#';
 
-  /** Whether an edge's id may be negative, and any id be written as {@code 7.0}. */
+  /**
+   * Whether an edge's id may be negative, and any id be written as {@code 7.0} or {@code 1e+05}.
+   */
   boolean takesOtherSpellings;
 
   private byte[] text = new byte[0];
@@ -156,19 +166,41 @@ final class LineFields {
       }
       position += digits;
     }
-    if (text[position] == '.'
-        && text[position + 1] == '0'
-        && position > start
-        && takesOtherSpellings) {
-      do {
-        position++;
-      } while (text[position] == '0');
-      if (Long.compareUnsigned(id, EXACT_DOUBLES) >= 0) {
-        fail(Fault.ID_ROUNDED);
-      }
+    if (position > start && takesOtherSpellings && !atFieldEnd()) {
+      int point = position;
+      position += text[point] == '.' && text[point + 1] == '0' ? 2 : 0;
+      // pandas writes millions of ids as 7.0, which must cost no allocation.
+      id =
+          position > point && atFieldEnd() && id >= 0 && id < EXACT_DOUBLES
+              ? id
+              : wholeNumber(start);
     }
     endField(start);
     return id;
+  }
+
+  /**
+   * An id with a point or an exponent. Where that leaves out its last digits, they may have been
+   * rounded. Java, which puts no sign before the exponent, drops only zeros. So does R, which drops
+   * them if that is shorter, and keeps more digits than spreadsheets and {@code %g} do.
+   */
+  private long wholeNumber(int start) {
+    double value = unusualNumber(start);
+    String field = new String(text, start, position - start, StandardCharsets.ISO_8859_1);
+    if (value % 1 != 0 || !DECIMAL.matcher(field).matches()) {
+      fail(Fault.SYNTAX);
+      return 0;
+    }
+    BigDecimal exact = new BigDecimal(field);
+    int digits = exact.precision() - exact.scale();
+    boolean byR =
+        field.contains("e+") && field.length() < digits && exact.precision() < ROUNDED_DIGITS;
+    if (value >= EXACT_DOUBLES || (exact.scale() < 0 && value > 0 && field.contains("+") && !byR)) {
+      fail(Fault.ID_ROUNDED);
+    } else if (exact.compareTo(BigDecimal.valueOf((long) value)) != 0) {
+      fail(Fault.SYNTAX);
+    }
+    return (long) value;
   }
 
   /** Describes the ids that would not have had this fault. */
@@ -176,7 +208,7 @@ final class LineFields {
     return switch (fault) {
       case ID_TOO_LARGE -> "ids of at most 18446744073709551615";
       case ID_ROUNDED ->
-          "ids below 2^53 if they have a decimal point, since a larger double has lost digits";
+          "ids below 2^53 and with all their digits if they have a decimal point or an exponent, since others may have been rounded";
       case NONE, SYNTAX, BAD_WEIGHT -> "ids that are whole numbers";
     };
   }

@@ -52,6 +52,7 @@ final class PlainTextLines implements LineParser {
   PlainTextLines(
       boolean rows,
       boolean spacesSeparate,
+      boolean onlyUrls,
       int comment,
       StrayHeaders headers,
       Output.Format outputFormat,
@@ -62,6 +63,8 @@ final class PlainTextLines implements LineParser {
     for (int first = '0'; first <= 'z'; first++) {
       begins[first] = Character.isLetterOrDigit(first) && first != comment;
     }
+    // NA and NULL are no pages there, and no URL begins so.
+    begins['N'] &= !onlyUrls;
     separates['\t'] = true;
     separates[' '] = spacesSeparate;
     this.outputFormat = outputFormat;

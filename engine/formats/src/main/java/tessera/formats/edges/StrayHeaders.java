@@ -1,23 +1,31 @@
 package tessera.formats.edges;
 
 import java.util.BitSet;
-import java.util.List;
-import tessera.formats.records.RecordSink.Naming;
+import java.util.regex.Pattern;
 
 /**
- * Finds a header that is not its file's first line, as where {@code sort} has moved it or files
- * were joined. Anywhere in text, a link is in doubt if its ids are the names of a source and a
- * target. In a crawl it is also if they are words, and one is the name of a column. A link with a
- * URL never is.
+ * Finds lines that are no links, though they have a link's fields: a header that {@code sort} has
+ * moved or that joined files repeat, or what an export puts around its rows. Anywhere in text, a
+ * link is in doubt if its ids are the names of a source and a target. In a crawl, so is any without
+ * a URL.
  *
  * @param crawl whether the input's first links have URLs
  * @param headerBytes the length of a line that may be a copy of the file's own header, or 0
  */
 record StrayHeaders(boolean crawl, int headerBytes) {
-  /** Where both {@code http://} and {@code https://} have a slash, which no name has. */
+  /** With a scheme such as {@code mailto:}, or a path, alone or after a host. */
+  private static final Pattern ANY_URL = Pattern.compile("^\\W*+\\w[\\w+.-]*+:\\S|^/|\\.\\w++/");
+
+  /** A rule of dashes, or a count of rows in brackets. */
+  private static final Pattern DECORATION = Pattern.compile("[-+= ]{4,}|\\([0-9]+ .*\\) ?");
+
+  /**
+   * Where both {@code http://} and {@code https://} have a slash, and {@code ftp://} has just had
+   * one.
+   */
   private static final int SLASH = 6;
 
-  /** Built when an id first needs it, which in most crawls none does. */
+  /** Built when an id first needs it, which in a crawl none does. */
   private static final class Names {
     private static final int MASK = (1 << 18) - 1;
 
@@ -69,18 +77,25 @@ record StrayHeaders(boolean crawl, int headerBytes) {
    */
   boolean mayBe(byte[] text, int line, int sourceEnd, int targetEnd, int lineEnd) {
     return lineEnd - line == headerBytes
-        || mayBeNames(text, line, sourceEnd, sourceEnd + 1, targetEnd);
+        || mayBeStray(text, line, sourceEnd, sourceEnd + 1, targetEnd);
   }
 
-  /** False for nearly every link, and for none that {@link #areNames}. */
-  boolean mayBeNames(byte[] text, int source, int sourceEnd, int target, int targetEnd) {
-    return (sourceEnd - source <= SLASH || text[source + SLASH] != '/')
-        && (Names.mayHave(text, source, sourceEnd)
-            || (crawl && Names.mayHave(text, target, targetEnd)));
+  /** False for nearly every link. */
+  boolean mayBeStray(byte[] text, int source, int sourceEnd, int target, int targetEnd) {
+    return !hasSlash(text, source, sourceEnd)
+        && (crawl ? !hasSlash(text, target, targetEnd) : Names.mayHave(text, source, sourceEnd));
   }
 
-  boolean areNames(String source, String target) {
-    Naming naming = EdgeColumnNames.ofLinks(List.of(source, target));
-    return naming == Naming.KNOWN || (crawl && naming != Naming.UNKNOWN);
+  private static boolean hasSlash(byte[] text, int start, int end) {
+    return end - start > SLASH && (text[start + SLASH] == '/' || text[start + SLASH - 1] == '/');
+  }
+
+  static boolean isUrl(String id) {
+    return ANY_URL.matcher(id).find();
+  }
+
+  /** Whether it is no link even where no line is a header. */
+  static boolean isDecoration(String source, String target) {
+    return DECORATION.matcher(source + " " + target).matches();
   }
 }

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.BadRecordException;
@@ -29,11 +30,8 @@ final class TextEdgeRecords extends EdgeRecords {
       Pattern.compile("\\S+\\s+[0-9]+(\\.[0-9]*)?([eE][-+]?[0-9]+)?\\s*");
   private static final Pattern MAY_START_WITH_ID = Pattern.compile("#[^#\\s]");
 
-  /**
-   * What JSON, Python, Spark and PostgreSQL make of a list, which is not {@code [::1]} or a GUID.
-   */
-  private static final Pattern LIST =
-      Pattern.compile("(?s)\\[]|\\{}|[\\[{](?![\\[{]\\w)([\"'].*|.*(,|://).*[\\]}]|[0-9]+[,\\]}])");
+  /** In a crawl, an odd target may have brackets too. */
+  private static final Pattern LIST_OF_URLS = Pattern.compile("(?s).[\"']?\\w+://.*[\"',].*[\\]}]");
 
   private final TextEdgeBuilder edges;
   private final EdgeReader.TextSink sink;
@@ -41,11 +39,17 @@ final class TextEdgeRecords extends EdgeRecords {
   /** Whether the input's first links have URLs. */
   private final boolean crawl;
 
+  /** Whether they have nothing else. */
+  private final boolean onlyUrls;
+
+  /** Of the last line that was looked at for a URL. One field may join many targets. */
+  private long lastLine = -1;
+
   private final StrayHeaders headers;
   private final boolean statesNoHeader;
 
   /** Gathered until they are judged, if this split starts the file that is judged. */
-  private @Nullable FirstTargets firstTargets;
+  private @Nullable FirstLinks firstLinks;
 
   private boolean hasBegun;
 
@@ -66,7 +70,9 @@ final class TextEdgeRecords extends EdgeRecords {
             written ? options.outputFormat() : Output.Format.BINARY,
             sink);
     edges.onlyLooksUp = !written;
-    crawl = split.dialect().filter(dialect -> dialect.ids() == Dialect.Ids.URLS).isPresent();
+    Dialect.Ids ids = split.dialect().map(Dialect::ids).orElse(Dialect.Ids.OTHER);
+    crawl = ids.haveUrls();
+    onlyUrls = ids == Dialect.Ids.ONLY_URLS;
     headers = new StrayHeaders(crawl, 0);
     statesNoHeader =
         switch (split.settings().header()) {
@@ -83,16 +89,16 @@ final class TextEdgeRecords extends EdgeRecords {
         && split.isSampled()
         && hasTypedText
         && (split.start() == 0 || batch.position(0) == 1)) {
-      firstTargets = new FirstTargets(new ArrayList<>(), new ArrayList<>());
+      firstLinks = new FirstLinks(new ArrayList<>(), new ArrayList<>());
     }
     hasBegun = true;
     super.accept(batch);
   }
 
-  private void judgeFirstTargets() {
-    if (firstTargets != null) {
-      firstTargets.refuseLists(split);
-      firstTargets = null;
+  private void judgeFirstLinks() {
+    if (firstLinks != null) {
+      firstLinks.judge(split);
+      firstLinks = null;
     }
   }
 
@@ -103,7 +109,7 @@ final class TextEdgeRecords extends EdgeRecords {
 
   @Override
   ReadSummary summary(RecordFiles.Result read) {
-    judgeFirstTargets();
+    judgeFirstLinks();
     count(Count.REMOVED_BY_NORMALIZE, edges.noUrls);
     count(Count.REDIRECTED, edges.redirected);
     count(Count.REMOVED_BY_GROUPING, edges.withinGroups);
@@ -115,39 +121,71 @@ final class TextEdgeRecords extends EdgeRecords {
     if (batch.isFirstLine(record) && isUnannouncedHeader(batch, record)) {
       throw new BadRecordException("an edge");
     }
-    if (kind.areEdges() && !statesNoHeader && !isTyped && !batch.continuesRow(record)) {
-      refuseHeader(batch, record);
+    if (kind.areEdges()
+        && !isTyped
+        && !batch.continuesRow(record)
+        && batch.position(record) != lastLine) {
+      lastLine = batch.position(record);
+      refuseStray(batch, record);
     }
     edges.printable = batch.isPrintable();
     edges.setSource(batch.bytes(), batch.column(0).starts[record], batch.column(0).ends[record]);
   }
 
-  private void refuseHeader(RecordBatch batch, int record) {
+  private void refuseStray(RecordBatch batch, int record) {
     RecordBatch.Column from = batch.column(0);
     RecordBatch.Column to = batch.column(1);
-    if (!headers.mayBeNames(
+    if (!headers.mayBeStray(
             batch.bytes(),
             from.starts[record],
             from.ends[record],
             to.starts[record],
             to.ends[record])
-        || to.starts[record] == to.ends[record]
+        || (to.starts[record] == to.ends[record] && !onlyUrls)
         || rules.isEarlier()) {
       return;
     }
     String source = textOf(batch, record, 0);
     String target = textOf(batch, record, 1);
-    if (headers.areNames(source, target)) {
+    String remedy =
+        split.settings().header() == FileInput.Header.ABSENT
+            ? "make it the first line and add --header, or add --no-header if it is a link"
+            : "give the files that were joined here apart, or give --columns by position if it is a link";
+    // The links below a header that starts with the target would be read backwards.
+    if (!statesNoHeader
+        && EdgeColumnNames.ofLinks(List.of(source, target)) == Naming.KNOWN
+        && !(crawl && EdgeColumnNames.areInOrder(List.of(source, target), rules))) {
       throw new BadInputException(
-          "%s: the record \"%s %s\" looks like a header; %s if it is a link"
+          "%s: the record \"%s %s\" looks like a header; %s"
               .formatted(
                   batch.placeOf(split.location(), record),
                   Printable.of(source),
                   Printable.of(target),
-                  split.settings().header() == FileInput.Header.ABSENT
-                      ? "make it the first line and add --header, or add --no-header"
-                      : "give the files that were joined here apart, or give --columns by position"));
+                  remedy));
+    } else if (crawl && StrayHeaders.isDecoration(source, target)) {
+      throw new BadRecordException("a URL, as the first links have");
+    } else if (crawl && !statesNoHeader && !isWeighed(batch, record) && !hasUrl(batch, record)) {
+      throw new BadRecordException(
+          "a URL, as the first links have (for a header, %s)".formatted(remedy));
     }
+  }
+
+  private static boolean hasUrl(RecordBatch batch, int first) {
+    return StrayHeaders.isUrl(textOf(batch, first, 0))
+        || IntStream.range(first, batch.count())
+            .takeWhile(record -> record == first || batch.continuesRow(record))
+            .anyMatch(record -> StrayHeaders.isUrl(textOf(batch, record, 1)));
+  }
+
+  @Override
+  boolean isNullWord(RecordBatch batch, int record, int index) {
+    if (!onlyUrls) {
+      return false;
+    }
+    int start = batch.column(index).starts[record];
+    return batch.bytes()[start] == 'N'
+        && (start == 0 || batch.bytes()[start - 1] != '"')
+        && textOf(batch, record, index).matches("NA|NULL");
   }
 
   @Override
@@ -161,11 +199,11 @@ final class TextEdgeRecords extends EdgeRecords {
       throw new BadRecordException(
           "one target, and not a list of them (lists are read from Parquet and JSON lines, and from text with --rows or, without brackets, --list-separator)");
     }
-    if (firstTargets != null) {
-      firstTargets.sources().add(textOf(batch, record, 0));
-      firstTargets.targets().add(textOf(batch, record, 1));
-      if (firstTargets.targets().size() == FirstTargets.WANTED) {
-        judgeFirstTargets();
+    if (firstLinks != null) {
+      firstLinks.sources().add(textOf(batch, record, 0));
+      firstLinks.targets().add(textOf(batch, record, 1));
+      if (firstLinks.targets().size() == FirstLinks.WANTED) {
+        judgeFirstLinks();
       }
     }
     return edges.addEdge(batch.bytes(), ids.starts[record], ids.ends[record], number);
@@ -179,7 +217,7 @@ final class TextEdgeRecords extends EdgeRecords {
         && !rules.isEarlier()
         && !split.hasStatedDialect()
         && (!isTyped || joined != null)
-        && LIST.matcher(textOf(batch, record, 1)).matches();
+        && (onlyUrls ? LIST_OF_URLS : FirstLinks.LIST).matcher(textOf(batch, record, 1)).matches();
   }
 
   @Override
@@ -189,10 +227,12 @@ final class TextEdgeRecords extends EdgeRecords {
     if (!plain || joined != null || !kind.areEdges() || edges.rewrites) {
       return general;
     }
-    boolean spaces = splitting == Splitting.BLANKS || splitting == Splitting.TABS_IF_ANY;
+    boolean spaces =
+        splitting == Splitting.BLANKS || (splitting == Splitting.TABS_IF_ANY && !onlyUrls);
     return new PlainTextLines(
         options.rows(),
         spaces,
+        onlyUrls,
         comment,
         new StrayHeaders(crawl, headerBytes),
         options.outputFormat(),
@@ -249,7 +289,8 @@ final class TextEdgeRecords extends EdgeRecords {
   @Override
   public void requireComment(RecordBatch batch) {
     List<String> ids = List.of(textOf(batch, 0, 0), textOf(batch, 0, 1));
-    if (naming(ids) != Naming.KNOWN && (!hasNumber || mayBeWeight(batch))) {
+    if (naming(ids) != Naming.KNOWN
+        && (!hasNumber || batch.column(2).missing[0] || isWeighed(batch, 0))) {
       throw new BadInputException(
           batch.placeOf(split.location(), 0)
               + ": "
@@ -257,12 +298,14 @@ final class TextEdgeRecords extends EdgeRecords {
     }
   }
 
-  private boolean mayBeWeight(RecordBatch batch) {
-    RecordBatch.Column weights = batch.column(2);
-    if (weights.missing[0]) {
-      return true;
+  /** Whether a number follows the ids, as in no header or comment. */
+  private boolean isWeighed(RecordBatch batch, int record) {
+    if (!hasNumber || batch.column(2).missing[record]) {
+      return false;
     }
-    var _ = fields.numberIn(batch.bytes(), weights.starts[0], weights.ends[0]);
+    var _ =
+        fields.numberIn(
+            batch.bytes(), batch.column(2).starts[record], batch.column(2).ends[record]);
     return fields.fault() == LineFields.Fault.NONE;
   }
 

@@ -3,11 +3,13 @@ package tessera.formats.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.core.input.Dialect;
 import tessera.core.input.Dialect.Splitting;
+import tessera.core.input.Dialect.Trait;
 
 /**
  * Turns lines of fields with spaces or tabs between them into batches, without copying. Blank lines
@@ -19,12 +21,31 @@ final class DelimitedLines implements LineParser {
   private static final String TAB_BEFORE_WEIGHT =
       "a tab before the weight, as in the first line (--separator tab makes the number part of the target)";
 
+  private static final String ONE_SEPARATOR =
+      "no tab, since spaces separate the first lines (add --separator space if both separate, or --separator tab)";
+
   private final Selection selection;
   private final int[] columns;
   private final Splitting splitting;
 
-  /** How many fields the first line has, if a line with fewer would shift the columns; or 0. */
+  /** How many fields the first lines have, or 0. */
   private final int usualFields;
+
+  /** Whether a line with fewer would shift the columns. */
+  private final boolean needsAllTabs;
+
+  /**
+   * Whether spaces were bound and not stated, so that a line with a tab may have ids with spaces.
+   */
+  private final boolean doubtsTabs;
+
+  /** Whether tabs separate a crawl's first lines, so that a space does only before a URL. */
+  private final boolean hasUrlsBetweenTabs;
+
+  /** Whether a job wrote the lines, and so put a tab after a lone id that has a space. */
+  private final boolean endsLoneIds;
+
+  private final Content content;
 
   private final int comment;
   private final boolean hasMarkers;
@@ -53,9 +74,17 @@ final class DelimitedLines implements LineParser {
       OpenSplit input,
       RecordSink sink,
       BadRecordLog log) {
-    Content content = sink.content();
-    boolean tabsWereBound = splitting == Splitting.TABS_IF_ANY && content.choosesColumns();
-    usualFields = tabsWereBound ? dialect.firstLine().map(Dialect.Shape::fields).orElse(0) : 0;
+    content = sink.content();
+    usualFields = dialect.fields();
+    needsAllTabs = splitting == Splitting.TABS_IF_ANY && content.choosesColumns();
+    doubtsTabs =
+        splitting == Splitting.BLANKS
+            && usualFields > 0
+            && !content.numericIds()
+            && input.split.settings().syntax().separator().isEmpty()
+            && !(content.areLinks() && dialect.has(Trait.TABS));
+    hasUrlsBetweenTabs = dialect.ids() == Dialect.Ids.ONLY_URLS && dialect.has(Trait.TABS);
+    endsLoneIds = dialect.isStated() && splitting == Splitting.TABS_IF_ANY;
     comment = dialect.comment();
     hasMarkers = content.hasMarkers() && !dialect.isStated();
     this.selection = selection;
@@ -66,11 +95,11 @@ final class DelimitedLines implements LineParser {
             && !input.rules.isEarlier()
             && content.kind() != Content.Kind.LITERAL_PROSE;
     refusesCutQuotes = unquotes && content.areLinks() && splitting != Splitting.BLANKS;
-    hasWeights = dialect.firstLine().filter(shape -> shape.fields() == 3).isPresent();
+    hasWeights = usualFields == 3;
     doubtsSpacedWeights =
         Doubts.mayHaveSpacedWeights(dialect, content, input.split.settings())
             && dialect.firstLine().isPresent()
-            && (hasWeights || dialect.ids() != Dialect.Ids.URLS);
+            && (hasWeights || !dialect.ids().haveUrls());
     location = input.split.location();
     checksComments = !input.rules.isEarlier() && sink.checksComments();
     this.log = log;
@@ -106,7 +135,7 @@ final class DelimitedLines implements LineParser {
       }
       return next;
     }
-    String expected = faultOf(text);
+    String expected = faultOf(text, first);
     if (expected != null) {
       // The sink may reject earlier records, which must be logged first.
       batch.flush();
@@ -123,7 +152,20 @@ final class DelimitedLines implements LineParser {
   }
 
   /** What the line that was split lacks to be a record, if anything. */
-  private @Nullable String faultOf(byte[] text) {
+  private @Nullable String faultOf(byte[] text, int start) {
+    if (doubtsTabs
+        && (fields.count > usualFields || !selection.accepts(fields.count))
+        && fitsAtTabs(text, start)) {
+      // A link may have a weight, or a further column, in what tabs would make part of an id.
+      List<String> blanks = fields.toStrings(text);
+      if (!content.areLinks()
+          || !(content.choosesColumns() || FirstLines.isNumber(blanks.getLast()))) {
+        var _ = fields.splitAtTabs(text, start, trim);
+      } else if (!content.choosesColumns()
+          || !FirstLines.at(blanks, content.idPositions()).stream().allMatch(FirstLines::isUrl)) {
+        return ONE_SEPARATOR;
+      }
+    }
     // Quotes around both of just two fields would leave no link.
     if (refusesCutQuotes && (fields.count > 2 || selection.accepts(1)) && cutsQuotes(text)) {
       return WHOLE_QUOTES;
@@ -134,6 +176,16 @@ final class DelimitedLines implements LineParser {
       return TAB_BEFORE_WEIGHT;
     }
     return selection.accepts(fields.count) ? null : selection.layout();
+  }
+
+  /** Whether tabs give the line fewer fields than blanks did, and as many as it should have. */
+  private boolean fitsAtTabs(byte[] text, int start) {
+    var _ = words.splitAtTabs(text, start, trim);
+    return words.count > 1
+        && words.count < fields.count
+        && (selection.accepts(fields.count)
+            ? words.count == usualFields
+            : selection.accepts(words.count));
   }
 
   private boolean endsInNumber(byte[] text) {
@@ -201,12 +253,22 @@ final class DelimitedLines implements LineParser {
       return enough ? next : fields.splitAtBlanks(text, start);
     }
     if (isBlank(text, start)
-        || (fields.count == 1 && splitting == Splitting.TABS_IF_ANY)
-        || (fields.count < usualFields && hasSpacesForTabs(text, start))) {
+        || (fields.count == 1 && splitting == Splitting.TABS_IF_ANY && spacesSeparate(text, start))
+        || (needsAllTabs && fields.count < usualFields && hasSpacesForTabs(text, start))) {
       return fields.splitAtBlanks(text, start);
     }
-    fields.dropEmptyBeyond(selection.mostFields());
+    fields.dropEmptyBeyond(
+        endsLoneIds && fields.count == 2 ? selection.fewestFields() : selection.mostFields());
     return next;
+  }
+
+  /** Of a line that has no tab. */
+  private boolean spacesSeparate(byte[] text, int start) {
+    if (!hasUrlsBetweenTabs || text[start] == comment) {
+      return true;
+    }
+    var _ = words.splitAtBlanks(text, start);
+    return words.toStrings(text).stream().skip(1).anyMatch(FirstLines::isUrl);
   }
 
   /** Whether a line that has too few tabs makes up for them with spaces between numbers or URLs. */

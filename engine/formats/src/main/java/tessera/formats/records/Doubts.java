@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Dialect;
+import tessera.core.input.Dialect.Trait;
 import tessera.formats.records.Content.Kind;
 import tessera.formats.records.RecordSink.Naming;
 
@@ -40,7 +41,6 @@ record Doubts(
   private static final Pattern PART =
       Pattern.compile("(?s)(.*/)?(part[-_.]?([mr]-)?[0-9][^/]*|[0-9]+(_[0-9]+)?(\\.[^/]*)?)");
 
-  private static final Pattern WHOLE = Pattern.compile("[-+]?[0-9]+(\\.0+)?");
   private static final Pattern OTHER_COMMENT = Pattern.compile("(%|//|;|--)(\\1|\\s)");
   private static final Pattern OPEN_BRACKET = Pattern.compile("(?s).*(\\([^)]*|\\[[^\\]]*)");
 
@@ -89,7 +89,6 @@ record Doubts(
     } else if (detected) {
       return;
     }
-    refuseMovedHeader(records);
     refuseSpacedWeights(records);
     boolean stated = !settings.syntax().separator().isEmpty();
     if (content.kind() == Kind.ROWS) {
@@ -99,28 +98,44 @@ record Doubts(
     } else if (content.areLinks() && !content.choosesColumns()) {
       refuseKeys(records);
     }
-    if (!stated && !content.numericIds() && content.needsSeveralFields()) {
+    if (!stated
+        && !content.numericIds()
+        && content.needsSeveralFields()
+        && (isFirst || records.size() > 1)) {
       refuseTuples(records);
     }
   }
 
-  /** As where {@code sort} has put it among the first links of a crawl. */
-  private void refuseMovedHeader(List<List<String>> records) {
+  /**
+   * For a later file that is said to have a header. One that a cut has left without it would lose
+   * its first record, so names that differ from the first file's must not be able to be ids.
+   */
+  void refuseLackOfHeader(Dialect usual) {
     Content content = sink.content();
-    if (!isFirst
-        || content.numericIds()
-        || !content.areLinks()
-        || settings.header() != FileInput.Header.ABSENT
-        || !records.stream().allMatch(it -> areUrls(it, content) || arePlainWords(it, content))
-        || !areUrls(records.getFirst(), content)) {
+    List<String> names = dialect.firstLine().orElseThrow().names();
+    // pandas saves an empty frame as the one line "". A missing name is refused anyway.
+    if (usual.firstLine().orElseThrow().names().containsAll(names)
+        || String.join("", names).isEmpty()
+        || String.join("", usual.firstLine().orElseThrow().names()).isEmpty()
+        || !content.chosen().stream().limit(names.size()).allMatch(ChosenColumns::isPosition)
+        || (content.numericIds() && !names.stream().allMatch(Doubts::isDigits))
+        || (usual.has(Trait.NAMES) && dialect.has(Trait.NAMES))) {
       return;
     }
-    for (List<String> fields : records) {
-      if (arePlainWords(fields, content)) {
-        throw refusal(
-            "the record \"%s\" looks like a header; make it the first line and add --header, or add --no-header if it is a link"
-                .formatted(Printable.of(String.join(" ", idsOf(fields, content)))));
-      }
+    List<String> first = records().findFirst().orElseThrow();
+    boolean isUnnamed = sink.naming(first) == Naming.UNKNOWN;
+    if ((content.areLinks() && !content.choosesColumns())
+        ? isUnnamed || usual.has(Trait.NAMES) != dialect.has(Trait.NAMES)
+        : isUnnamed
+            && (content.areLinks() || content.choosesColumns())
+            && ((usual.has(Trait.WORDS) && !dialect.has(Trait.WORDS))
+                || isSpeltAsIds(first)
+                || comesAgain(first))) {
+      throw refusal(
+          "its first line is not the header that the first file has, and may be a record; give each file that header"
+              + (content.choosesColumns()
+                  ? ""
+                  : ", or add --columns 0,1 if each has one of its own"));
     }
   }
 
@@ -150,7 +165,7 @@ record Doubts(
   /** Readers refuse them anywhere, except in a crawl, where only the first lines are in doubt. */
   private void refuseSpacedWeights(List<List<String>> records) {
     if (isFirst
-        && records.getFirst().size() == 2
+        && dialect.fields() == 2
         && mayHaveSpacedWeights(dialect, sink.content(), settings)) {
       for (List<String> fields : records) {
         if (fields.size() == 2 && endsInNumber(fields.getLast())) {
@@ -167,7 +182,7 @@ record Doubts(
   void refuseCommentsLikeLinks() {
     Content content = sink.content();
     if (!isFirst
-        || dialect.ids() != Dialect.Ids.URLS
+        || !dialect.ids().haveUrls()
         || !content.areLinks()
         || content.kind() == Kind.REDIRECTS
         || !settings.syntax().comment().isEmpty()) {
@@ -210,11 +225,17 @@ record Doubts(
     } else if (content.kind() == Kind.RECORDS) {
       // A job's own parser sees the line, and no option may reach the file.
       return false;
+    } else if (!isFirst
+        && dialect.ids().haveUrls()
+        && content.areLinks()
+        && content.kind() != Kind.REDIRECTS) {
+      // The readers of a crawl take a header for a bad record, wherever it stands.
+      return false;
     } else if (naming == Naming.KNOWN || (naming == Naming.DOUBTFUL && isFirst)) {
       return true;
-    } else if (!content.areLinks() && content.kind() != Kind.VERTICES && !content.hasProse()) {
-      return false;
-    } else if (!isFirst && content.kind() == Kind.ROWS) {
+    } else if ((!content.areLinks() && content.kind() != Kind.VERTICES && !content.hasProse())
+        || (!isFirst && content.kind() == Kind.ROWS)
+        || isSpeltAsIds(first)) {
       return false;
     } else if (standsApart(first, later) || (!later.isEmpty() && hasLoneDottedNames(first))) {
       return true;
@@ -244,9 +265,36 @@ record Doubts(
     // again.
     if ((delimited && dialect.separator() == '\t')
         || (!later.isEmpty() && later.stream().noneMatch(this::startsWithWord))) {
-      return later.stream().flatMap(List::stream).noneMatch(names::contains);
+      return !comesAgain(first);
     }
     return isFirst && !later.isEmpty() && areAlone(names);
+  }
+
+  private boolean comesAgain(List<String> first) {
+    return records().skip(1).flatMap(List::stream).anyMatch(idsOf(first, sink.content())::contains);
+  }
+
+  /**
+   * Whether an id has several digits, which few names do, and one below it is as long or differs
+   * only in its number. So it is with hashes, UUIDs and {@code user17}.
+   */
+  private boolean isSpeltAsIds(List<String> first) {
+    Predicate<String> numbered = id -> id.chars().filter(Character::isDigit).count() > 1;
+    for (int column : sink.content().idPositions()) {
+      String id = at(first, List.of(column)).getFirst();
+      if (numbered.test(id)
+          && PLAIN_WORDS.matcher(id).matches()
+          && records()
+              .skip(1)
+              .flatMap(line -> idsOf(line, sink.content()).stream())
+              .anyMatch(
+                  other ->
+                      stemOf(other).equals(stemOf(id))
+                          || (numbered.test(other) && other.length() == id.length()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
@@ -438,7 +486,9 @@ record Doubts(
   }
 
   private static boolean isWhole(String field) {
-    return WHOLE.matcher(field).matches();
+    return FirstLines.isNumber(field)
+        && Character.isDigit(field.charAt(field.length() - 1))
+        && Double.parseDouble(field) % 1 == 0;
   }
 
   /** Row numbers do repeat where frames were joined, but never fall twice in a row. */

@@ -88,7 +88,8 @@ final class FieldRanges {
    * Unquotes a field of TSV in place, so that it ends where it did, and returns its start. DuckDB
    * quotes what has a {@code #}. It and pandas also quote what has a quote, which they double, and
    * Spark puts a backslash before that. The empty string is {@code ""}. No field is well formed in
-   * both ways. No such writer gives {@code "Heroes"}, so that stays.
+   * both ways. Spreadsheets quote what has a comma. But a title such as {@code "Heroes"} has quotes
+   * of its own, so they stay unless they are around a URL.
    *
    * @param always whether the writer quotes every field
    */
@@ -103,7 +104,11 @@ final class FieldRanges {
     boolean added =
         hasQuote
             ? escapesAllQuotes(text, first, last, escape)
-            : always || first == last || ByteSearch.indexOf(text, first, last, (byte) '#') < last;
+            : always
+                || first == last
+                || ByteSearch.indexOf(text, first, last, (byte) '#') < last
+                || FirstLines.isUrl(
+                    new String(text, first, last - first, StandardCharsets.ISO_8859_1));
     if (!added) {
       return start;
     }

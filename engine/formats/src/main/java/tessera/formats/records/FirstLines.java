@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,7 +27,7 @@ record FirstLines(String location, String text, int comment, boolean quotedBreak
   private static final Pattern BLANKS = Pattern.compile("[ \t]+");
   private static final Pattern NUMBER =
       Pattern.compile("(?i)[-+]?(([0-9]+\\.?[0-9]*|\\.[0-9]+)(e[-+]?[0-9]+)?|inf(inity)?|nan)");
-  private static final Pattern URL = Pattern.compile("\\w+://");
+  private static final Pattern URL = Pattern.compile("[\\w+.-]++://");
 
   /** All that are neither blank nor comments. */
   Stream<String> all() {
@@ -80,7 +81,7 @@ record FirstLines(String location, String text, int comment, boolean quotedBreak
     return Stream.iterate("", last -> !last.isEmpty() || lines.hasNext(), next);
   }
 
-  private static boolean hasOddQuotes(String line) {
+  static boolean hasOddQuotes(String line) {
     return line.chars().filter(each -> each == '"').count() % 2 == 1;
   }
 
@@ -112,6 +113,11 @@ record FirstLines(String location, String text, int comment, boolean quotedBreak
 
   static boolean has(String line, int separator) {
     return line.strip().indexOf(separator) >= 0;
+  }
+
+  /** Whether half of them pass, or more, and any does. */
+  static <T> boolean most(List<T> lines, Predicate<T> test) {
+    return 2 * lines.stream().filter(test).count() >= Math.max(1, lines.size());
   }
 
   static boolean isNumber(String field) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
@@ -81,10 +82,7 @@ record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
       return of(split.settings().syntax().headerLine().getBytes(UTF_8), dialect, input, sink);
     } else if (isOptional(split.settings(), sink.content())
         && !input.rules.isEarlier()
-        && !dialect
-            .firstLine()
-            .filter(shape -> shape.traits().contains(Trait.HEADER))
-            .isPresent()) {
+        && !dialect.has(Trait.HEADER)) {
       // The comments are left too, since the sink may take some for records.
       return NONE;
     }
@@ -214,8 +212,8 @@ record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
   }
 
   /**
-   * Whether it is all numbers or URLs. pandas calls columns without names 0, 1 and so on, and a
-   * frame of vectors may have only some of those.
+   * Whether it is all numbers, or has a URL or only numbers as the ids of a link. pandas calls
+   * columns without names 0, 1 and so on, and a frame of vectors may have only some of those.
    */
   private boolean isData(Content content) {
     boolean positions =
@@ -226,7 +224,15 @@ record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
                         content.kind() == Content.Kind.VECTORS
                             ? ChosenColumns.isPosition(names.get(i))
                             : names.get(i).equals(i + ""));
-    return !positions && names.stream().allMatch(name -> name.matches("-?[0-9.]+|https?://.*"));
+    List<String> ids = FirstLines.at(names, content.idPositions());
+    boolean isLink =
+        content.areLinks()
+            && !content.rules().isEarlier()
+            && content.chosen().stream().allMatch(ChosenColumns::isPosition)
+            && (ids.stream().anyMatch(FirstLines::isUrl)
+                || (ids.stream().allMatch(Doubts::isDigits) && !Set.of("0", "1").containsAll(ids)));
+    return !positions
+        && (isLink || names.stream().allMatch(name -> name.matches("-?[0-9.]+|https?://.*")));
   }
 
   private static BadInputException notNames(Split split) {

@@ -21,7 +21,8 @@ import tessera.protocol.Wire;
 
 /**
  * Gives the splits of an input their dialects, in the driver. The files that one location gives
- * under one suffix share a dialect, and only the first of them that has a line is opened.
+ * under one suffix share a dialect. It is bound from their first lines, so short files are opened
+ * until there are enough.
  */
 record InputBinding(RecordFiles records, FileInput input, Function<Split, RecordSink> sinks) {
   /** Files that are named so say themselves what their columns are. */
@@ -33,6 +34,9 @@ record InputBinding(RecordFiles records, FileInput input, Function<Split, Record
    * readers bind their own.
    */
   private static final int MOST_OPENED = 64;
+
+  /** Each is opened in turn, which may take a round trip to a store. */
+  private static final int MOST_SAMPLED = 8;
 
   private record Group(String location, String suffix, String headerLine) {}
 
@@ -105,16 +109,19 @@ record InputBinding(RecordFiles records, FileInput input, Function<Split, Record
   }
 
   private Bound bind(List<Split> group) throws IOException {
+    List<TextBinding> sample = new ArrayList<>();
     for (Split file :
         group.stream().filter(each -> each.start() == 0).limit(MOST_OPENED).toList()) {
       try (OpenSplit open = records.open(file)) {
         Optional<TextBinding> text = FormatDetection.textBinding(open, sinks.apply(file));
-        if (text.isEmpty() || text.get().hasLines()) {
-          return new Bound(text.map(each -> each.bind(/* isFirst= */ true)));
+        text.filter(TextBinding::hasLines).ifPresent(sample::add);
+        if (text.isEmpty() || sample.size() == MOST_SAMPLED || TextBinding.areEnough(sample)) {
+          break;
         }
       }
     }
-    return new Bound(Optional.empty());
+    return new Bound(
+        sample.stream().findFirst().map(first -> first.bind(sample.subList(1, sample.size()))));
   }
 
   /** The letters after the last dot, before any suffix for compression. */

@@ -84,8 +84,8 @@ public record RecordFiles(FileStore files) {
 
   /**
    * Gives the splits of an input the dialects in which such sinks are to read them, or throws if
-   * their first lines leave a doubt. It opens a file or so for each location and suffix, and none
-   * if the job has recorded the binding.
+   * their first lines leave a doubt. It opens a few files at most for each location and suffix, and
+   * none if the job has recorded the binding.
    */
   public List<Split> bind(FileInput input, List<Split> splits, Function<Split, RecordSink> sinks)
       throws IOException {
@@ -98,7 +98,7 @@ public record RecordFiles(FileStore files) {
       return file.dialect();
     }
     try (OpenSplit input = open(file)) {
-      return FormatDetection.textBinding(input, sink).map(text -> text.bind(/* isFirst= */ true));
+      return FormatDetection.textBinding(input, sink).map(text -> text.bind(List.of()));
     }
   }
 

@@ -4,13 +4,9 @@ import static tessera.formats.records.FirstLines.fieldsOf;
 import static tessera.formats.records.FirstLines.has;
 
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -21,9 +17,9 @@ import tessera.core.input.Dialect;
 import tessera.formats.records.Content.Kind;
 
 /**
- * Finds the separator that a file's first lines force, when no option names one. A separator
- * <em>fits</em> a line if it gives a record. If two fit and give other records, the file is
- * refused: nothing here counts lines or weighs likelihoods.
+ * Finds the separator of some lines, when no option names one. A separator <em>fits</em> a line if
+ * it gives a record. The lines decide together, so an odd one is at worst a bad record. If two
+ * separators fit them and give other records, they are refused.
  *
  * @param lines those of records
  * @param named the separator that the file's name gives, or a space
@@ -36,11 +32,17 @@ record SeparatorChoice(
     char named,
     Optional<String> listSeparator) {
   private static final List<Character> SIGNS = List.of('\t', ',', ';', '|');
+
+  /** Among this many lines that two signs fit, one more for either may be a bad record. */
+  private static final int LINES_PER_ODD_ONE = 16;
+
   private static final Pattern TABS_BEFORE_COMMA =
       Pattern.compile("\"[^\"]*+\"\t[^,]|[^\",\t]++\t(\"|\\w++://|[^,\t]*+\t)");
   private static final Pattern TWO_NAMES =
       Pattern.compile("\"?[A-Za-z_]+\"?([;|\t])\"?[A-Za-z_]+\"?");
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?[0-9]+,[0-9]+");
+
+  /** With a decimal comma it is a bad record, which must not make the comma a separator. */
+  private static final Pattern WEIGHT = Pattern.compile("[-+]?[0-9]+,[0-9]+|\\\\N|");
 
   /** The sign after the header's first name. */
   char afterName(String header) {
@@ -58,95 +60,124 @@ record SeparatorChoice(
           ? two.group(1).charAt(0)
           : named;
     }
-    boolean onlyBlanks =
-        content.needsSeveralFields() && has(header, ' ') && !any(line -> has(line, named));
+    boolean onlyBlanks = content.needsSeveralFields() && has(header, ' ') && having(named) == 0;
     return SIGNS.stream()
-        .filter(sign -> has(header, sign) && (lines.isEmpty() || any(line -> has(line, sign))))
+        .filter(sign -> has(header, sign) && (lines.isEmpty() || having(sign) > 0))
         .min(Comparator.comparingInt(header::indexOf))
         .orElse(onlyBlanks && named == ',' ? ' ' : named);
   }
 
-  /** For lines without a header. */
-  char betweenFields() {
+  /**
+   * For one file of an input: the input's separator, unless the file's lines as a whole show
+   * another writer. Text ids may hold any sign, so one line cannot, and in a crawl it takes two
+   * URLs.
+   */
+  char inPlaceOf(char usual, boolean amongUrls) {
+    char own = betweenFields(Optional.of(usual));
+    boolean isShown =
+        (!amongUrls || most(line -> givesTwoUrls(line, own)))
+            && (lines.size() > 1 || content.numericIds() || own == ' ' || own == '\t');
+    return isShown && fitting(own) >= fitting(usual) ? own : usual;
+  }
+
+  /**
+   * For lines without a header.
+   *
+   * @param usual settles a doubt
+   */
+  char betweenFields(Optional<Character> usual) {
     if (lines.isEmpty()) {
+      return usual.orElse(named);
+    } else if (!content.needsSeveralFields()) {
+      return named == ' ' && content.choosesColumns() && isUsual('\t') ? '\t' : named;
+    } else if (isHive()) {
+      return Dialect.HIVE;
+    } else if (content.kind() == Kind.ROWS || (named == '\t' && having('\t') > 0)) {
       return named;
     }
-    String first = lines.getFirst();
-    if (!content.needsSeveralFields()) {
-      return named == ' ' && content.choosesColumns() && has(first, '\t') ? '\t' : named;
-    } else if (lines.stream()
-        .limit(2)
-        .allMatch(line -> has(line, Dialect.HIVE) && !has(line, '\t'))) {
-      refuseCsvLikeHive();
-      return Dialect.HIVE;
-    } else if (named == '\t' && any(line -> has(line, '\t'))) {
-      return '\t';
+    List<Character> left = new ArrayList<>(SIGNS);
+    if (!content.hasProse()) {
+      left.add(' ');
+      // A line without tabs is split at spaces, so a few tabs show nothing unless they are needed.
+      left.removeIf(sign -> sign == '\t' && !isUsual(sign) && fitting(sign) <= fitting(' '));
     }
-    Map<Character, BitSet> fits = new LinkedHashMap<>();
-    for (char sign : (content.hasProse() ? "\t,;|" : "\t,;| ").toCharArray()) {
-      BitSet fitted = new BitSet();
-      IntStream.range(0, lines.size()).filter(at -> fits(lines.get(at), sign)).forEach(fitted::set);
-      fits.put(sign, fitted);
+    long best = left.stream().mapToLong(this::fitting).max().orElseThrow();
+    if (best == 0
+        || (2 * best < lines.size()
+            && (content.kind() == Kind.RECORDS || (named > ' ' && isUsual(named))))) {
+      return isUsual(named) ? named : afterName(withCommonestSigns());
     }
-    int firstRecord =
-        fits.entrySet().stream()
-            .filter(each -> each.getKey() != '\t' || content.hasProse() || hasTabs(each.getValue()))
-            .mapToInt(each -> each.getValue().nextSetBit(0))
-            .filter(line -> line >= 0)
-            .min()
-            .orElse(-1);
-    // A first line that nothing fits is a bad record, and still speaks for the file's name.
-    if (firstRecord < 0 || (firstRecord > 0 && named == ',' && has(first, ','))) {
-      return has(first, named) ? named : afterName(first);
-    }
-    char sign = soleFit(fits, firstRecord);
-    refuseColumnsInSource(lines.get(firstRecord), sign);
+    left.removeIf(sign -> 2 * fitting(sign) < best);
+    prefer(left, sign -> most(line -> fits(line, sign) && givesTwoUrls(line, sign)));
+    Predicate<String> needsTab = line -> left.contains('\t') && hasTab(line) && fits(line, '\t');
+    String typical =
+        lines.stream()
+            .max(
+                Comparator.comparingLong(
+                        (String line) -> left.stream().filter(sign -> fits(line, sign)).count())
+                    .thenComparing(needsTab::test))
+            .orElseThrow();
+    left.removeIf(
+        sign -> sign == '\t' ? !needsTab.test(typical) && left.size() > 1 : !fits(typical, sign));
+    char sign = soleFit(left, typical, usual);
+    refuseColumnsInSource(typical, sign);
     return sign;
   }
 
-  /** An id in CSV may hold Hive's sign, and a field of Hive's text may hold commas. */
-  private void refuseCsvLikeHive() {
-    boolean lacking = any(line -> !has(line, Dialect.HIVE));
+  /** Stands for lines that nothing fits, so that the message about them names their fields. */
+  private String withCommonestSigns() {
+    return lines.stream()
+        .filter(line -> SIGNS.stream().allMatch(sign -> has(line, sign) == isUsual(sign)))
+        .findFirst()
+        .orElse("");
+  }
+
+  /** An id may hold Hive's sign, and a field of Hive's text may hold commas and spaces. */
+  private boolean isHive() {
+    Predicate<String> hive =
+        line -> has(line, Dialect.HIVE) && !has(line, '\t') && !givesTwoUrls(line, ' ');
+    long hives = count(hive);
+    // A page without links has no separator.
+    if (hives
+        <= count(
+            hive.negate()
+                .and(line -> content.kind() != Kind.ROWS || has(line, ' ') || has(line, '\t')))) {
+      return false;
+    }
     for (char sign : SIGNS) {
-      if (lines.stream()
-          .allMatch(line -> has(line, sign) && (named == ',' || (lacking && fits(line, sign))))) {
+      if (named == ','
+          ? having(sign) == lines.size()
+          : hives < lines.size() && fitting(sign) == lines.size()) {
         throw inDoubt(List.of(sign, Dialect.HIVE));
       }
     }
+    return true;
   }
 
-  private boolean hasTabs(BitSet fitted) {
-    return fitted.stream().anyMatch(at -> has(lines.get(at), '\t'));
-  }
-
-  private char soleFit(Map<Character, BitSet> fitted, int firstRecord) {
-    Function<Character, BitSet> fits = sign -> fitted.getOrDefault(sign, new BitSet());
-    String first = lines.get(firstRecord);
-    List<Character> left = new ArrayList<>(fitted.keySet());
-    left.removeIf(
-        sign -> !fits.apply(sign).get(firstRecord) || (sign == '\t' && !has(first, sign)));
+  /** Of the signs that fit most lines, and this one. */
+  private char soleFit(List<Character> left, String line, Optional<Character> usual) {
     if (named == ',' && left.contains(',')) {
       for (char sign : List.of(';', '|')) {
-        if (first.indexOf(sign) > first.indexOf(',')
-            && exceeds(fits.apply(sign), fits.apply(','))) {
+        if (line.indexOf(sign) > line.indexOf(',') && exceeds(sign, ',')) {
           throw inDoubt(List.of(',', sign));
         }
       }
-      left.removeIf(sign -> sign == ' ' || first.indexOf(sign) > first.indexOf(','));
+      left.removeIf(sign -> sign == ' ' || line.indexOf(sign) > line.indexOf(','));
       // One tab may be part of a field.
-      if (!TABS_BEFORE_COMMA.matcher(first).lookingAt()
-          && !exceeds(fits.apply('\t'), fits.apply(','))) {
+      if (!TABS_BEFORE_COMMA.matcher(line).lookingAt() && !exceeds('\t', ',')) {
         left.remove((Character) '\t');
       }
-    } else if (named == ',' && !left.contains('\t') && !fits.apply(',').isEmpty()) {
-      left.add(',');
     }
     if (left.contains('\t')) {
       left.retainAll(List.of('\t', ' '));
       boolean bareNumbers =
           content.numericIds() && !content.choosesColumns() && listSeparator.isEmpty();
-      boolean twoTabs = first.indexOf('\t') < first.stripTrailing().lastIndexOf('\t');
-      if (left.contains(' ') && bareNumbers && (!twoTabs || content.kind() == Kind.VECTORS)) {
+      boolean twoTabs = line.indexOf('\t') < line.stripTrailing().lastIndexOf('\t');
+      boolean blanks =
+          twoTabs
+              ? content.kind() == Kind.VECTORS && bareNumbers
+              : bareNumbers || exceeds(' ', '\t');
+      if (blanks && left.contains(' ')) {
         return ' ';
       } else if (twoTabs || lines.stream().allMatch(this::isSameAtTabsAndBlanks)) {
         return '\t';
@@ -154,16 +185,17 @@ record SeparatorChoice(
     }
     // With chosen columns of text, blanks fit wherever tabs do, so that shows nothing.
     if (!(left.contains('\t') && content.choosesColumns() && !content.numericIds())) {
-      List<BitSet> rivals = left.stream().map(fits).toList();
-      prefer(left, sign -> rivals.stream().noneMatch(other -> exceeds(other, fits.apply(sign))));
+      List<Character> rivals = List.copyOf(left);
+      prefer(left, sign -> rivals.stream().noneMatch(other -> exceeds(other, sign)));
     }
-    prefer(left, sign -> any(line -> givesTwoUrls(line, sign)));
-    prefer(left, sign -> content.kind() == Kind.VECTORS && endsInNumbers(first, sign));
+    prefer(
+        left, sign -> count(each -> givesTwoUrls(each, sign)) > lines.size() / LINES_PER_ODD_ONE);
+    prefer(left, sign -> content.kind() == Kind.VECTORS && endsInNumbers(line, sign));
     prefer(left, sign -> !listSeparator.equals(Optional.of(sign.toString())));
     List<String> firstWords =
         left.stream()
             .filter(this::endsFirstWords)
-            .map(sign -> fieldsOf(first, sign).getFirst())
+            .map(sign -> fieldsOf(line, sign).getFirst())
             .toList();
     // In a;b, c the comma ends the first word, and may still be part of the target.
     prefer(
@@ -174,10 +206,16 @@ record SeparatorChoice(
     // No option may reach a job's own records, so the documented default holds there.
     prefer(
         left, sign -> sign == ' ' && content.kind() == Kind.RECORDS && !content.choosesColumns());
-    char sign = left.isEmpty() ? named : left.getFirst();
+    prefer(left, sign -> usual.equals(Optional.of(sign)));
+    char sign = left.getFirst();
     if (left.size() > 1) {
       throw inDoubt(left);
-    } else if (sign > ' ' && sign != named && startsWithWords(first, sign)) {
+    } else if (sign > ' '
+        && sign != usual.orElse(named)
+        && sign != named
+        && !content.numericIds()
+        && most(each -> fieldsOf(each, sign).getFirst().contains(" "))) {
+      // As in "a b Hello, world", the sign may belong to a column that is not chosen.
       throw inDoubt(List.of(sign, ' '));
     }
     return sign;
@@ -195,7 +233,7 @@ record SeparatorChoice(
     for (char sign : SIGNS) {
       boolean likelier =
           sign == named || (named == ',' && chosen == ' ') || givesTwoUrls(line, sign);
-      if (likelier && fieldsOf(source, sign).size() > 2 && has(source, sign)) {
+      if (likelier && isUsual(sign) && fieldsOf(source, sign).size() > 2 && has(source, sign)) {
         throw content.kind() == Kind.REDIRECTS
             ? inDoubt(List.of(sign, chosen))
             : new BadInputException(
@@ -213,12 +251,20 @@ record SeparatorChoice(
     }
   }
 
-  private static boolean exceeds(BitSet one, BitSet other) {
-    return !one.equals(other) && other.stream().allMatch(one::get);
+  private boolean exceeds(char one, char other) {
+    long fitted = fitting(other);
+    return fitting(one) - fitted > fitted / LINES_PER_ODD_ONE;
+  }
+
+  private long fitting(char sign) {
+    return count(line -> fits(line, sign));
   }
 
   private boolean fits(String line, char sign) {
-    List<String> fields = fieldsOf(withoutComment(line), sign);
+    int comment = content.numericIds() && content.kind() != Kind.VECTORS ? line.indexOf('#') : -1;
+    List<String> fields =
+        fieldsOf(
+            comment > 0 && !content.choosesColumns() ? line.substring(0, comment) : line, sign);
     while (sign == '\t' && fields.size() > content.fields() && fields.getLast().isEmpty()) {
       fields.removeLast();
     }
@@ -227,8 +273,8 @@ record SeparatorChoice(
       return false;
     } else if (content.kind() == Kind.VECTORS) {
       // Other columns, such as a label, may lie between the numbers.
-      return fields.stream()
-              .anyMatch(field -> FirstLines.isNumber(field) || field.matches("(?s)[\\[{].*[\\]}]"))
+      return fields.stream().anyMatch(field -> isElements(field, sign))
+          && !fields.getFirst().contains("\t")
           && fields.stream()
               .skip(1)
               .noneMatch(field -> field.matches("[-+.0-9eE]+[ \t][-+.0-9eE \t]+"));
@@ -240,19 +286,21 @@ record SeparatorChoice(
       return content.positions().stream().allMatch(at -> at < fields.size() + optional);
     }
     String last = fields.getLast();
+    boolean isWeight = FirstLines.isNumber(last) || WEIGHT.matcher(last).matches();
     return switch (content.kind()) {
       case LINKS, WEIGHTED_LINKS, REDIRECTS ->
-          fields.size() == 2
-              || (fields.size() == 3 && (isNumber(last) || last.isEmpty() || last.equals("\\N")));
-      case VALUES -> fields.size() == 2 && isNumber(last);
-      case NAMES -> true;
+          fields.size() == 2 || (fields.size() == 3 && isWeight);
+      case VALUES -> fields.size() == 2 && isWeight;
+      case NAMES, ROWS -> true;
       default -> fields.size() == content.fields();
     };
   }
 
-  private String withoutComment(String line) {
-    int sign = content.numericIds() && content.kind() != Kind.VECTORS ? line.indexOf('#') : -1;
-    return sign > 0 && !content.choosesColumns() ? line.substring(0, sign) : line;
+  /** A number, or all of a vector: in brackets or, after a tab, without them. */
+  private static boolean isElements(String field, char sign) {
+    return FirstLines.isNumber(field)
+        || field.matches("(?s)[\\[{].*[\\]}]")
+        || (sign == '\t' && field.matches("[-+.0-9eE]+,[-+.0-9eE, ]+"));
   }
 
   private boolean isId(String field, boolean isTarget, char sign) {
@@ -263,13 +311,8 @@ record SeparatorChoice(
         : content.numericIds() ? FirstLines.isNumber(id) : sign == named || id.indexOf('\t') < 0;
   }
 
-  /** A decimal comma makes a bad record, and must not make the comma pass for the separator. */
-  private static boolean isNumber(String field) {
-    return FirstLines.isNumber(field) || DECIMAL_COMMA.matcher(field).matches();
-  }
-
   private boolean isSameAtTabsAndBlanks(String line) {
-    if (!fits(line, '\t') && !fits(line, ' ')) {
+    if (!fits(line, '\t') || !fits(line, ' ')) {
       return true;
     }
     List<String> fields = fieldsOf(line, '\t');
@@ -288,31 +331,37 @@ record SeparatorChoice(
   }
 
   private static boolean endsInNumbers(String line, char sign) {
-    return fieldsOf(line, sign).stream()
-        .skip(1)
-        .allMatch(field -> FirstLines.isNumber(field) || field.matches("[\\[{].*"));
-  }
-
-  private boolean endsFirstWords(char sign) {
-    return sign > ' ' && lines.stream().allMatch(line -> endsFirstWord(line, sign));
+    return fieldsOf(line, sign).stream().skip(1).allMatch(field -> isElements(field, sign));
   }
 
   /** As in {@code a, b} and {@code a | b}. */
-  private static boolean endsFirstWord(String line, char sign) {
-    String text = line.strip();
-    int blank = text.indexOf(' ');
-    return blank < 0
-        || text.charAt(blank - 1) == sign
-        || text.substring(blank).stripLeading().charAt(0) == sign;
+  private boolean endsFirstWords(char sign) {
+    String quoted = Pattern.quote(Character.toString(sign));
+    Pattern padded = Pattern.compile("(?s)[^ ]*|[^ ]*(%1$s | +%1$s).*".formatted(quoted));
+    return sign > ' '
+        && count(line -> !padded.matcher(line.strip()).matches())
+            <= lines.size() / LINES_PER_ODD_ONE;
   }
 
-  /** As in {@code a b Hello, world}, where the sign may belong to a column that is not chosen. */
-  private boolean startsWithWords(String line, char sign) {
-    return !content.numericIds() && fieldsOf(line, sign).getFirst().contains(" ");
+  /** After a page without links it ends the line. */
+  private boolean hasTab(String line) {
+    return has(listSeparator.isPresent() ? line + "_" : line, '\t');
   }
 
-  private boolean any(Predicate<String> test) {
-    return lines.stream().anyMatch(test);
+  private long having(char sign) {
+    return count(line -> sign == '\t' ? hasTab(line) : has(line, sign));
+  }
+
+  private boolean isUsual(char sign) {
+    return 2 * having(sign) >= lines.size();
+  }
+
+  private boolean most(Predicate<String> test) {
+    return FirstLines.most(lines, test);
+  }
+
+  private long count(Predicate<String> test) {
+    return lines.stream().filter(test).count();
   }
 
   private BadInputException inDoubt(List<Character> signs) {

@@ -6,11 +6,15 @@ import static tessera.formats.records.FirstLines.has;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.FileInput;
 import tessera.core.input.Dialect;
@@ -25,14 +29,17 @@ import tessera.formats.records.Content.Kind;
  * Binds the dialect of a text file, from the options, its name and its first lines, or refuses it.
  * The rules are those of {@code docs/reference/input.md}.
  *
- * <p>The driver does this for the first file of each kind in an input; see {@link
- * RecordFiles#bind}. A reader does it only for a list that nobody has bound, or for a file whose
- * first line has another {@link Shape}, and so another writer.
+ * <p>The driver does this once for each kind of file in an input; see {@link RecordFiles#bind}. A
+ * reader does it only for a list that nobody has bound. If its file's first line has another {@link
+ * Shape} than the input's, it looks whether the file as a whole has another writer.
  */
 public final class TextBinding {
   private static final Pattern STARTS_QUOTED = Pattern.compile("(?s)(\"[^\"]*+\")++([ \t].*)?");
   private static final Pattern ONLY_SOURCE_QUOTED = Pattern.compile("\"[^\"#\t]++\"\t[^\"\\s]");
   private static final Pattern ID_BEFORE_SEPARATOR = Pattern.compile("#[^#\\s]\\S*?[\001;|,]");
+
+  /** How many first lines show the usual shape. Any odd one among them is outnumbered. */
+  private static final int SHAPED = 5;
 
   private final String location;
   private final FileInput settings;
@@ -41,6 +48,8 @@ public final class TextBinding {
   private final Content content;
   private final String text;
   private final boolean startsFile;
+  private final boolean isCut;
+  private @Nullable List<String> sampled;
 
   /**
    * @param head as {@link OpenSplit#head} gives it
@@ -52,51 +61,40 @@ public final class TextBinding {
     this.format = format;
     this.sink = sink;
     content = sink.content();
-    boolean isCut = head.length() >= OpenSplit.HEAD_BYTES - TextWindow.BYTE_ORDER_MARK_BYTES;
+    isCut = head.length() >= OpenSplit.HEAD_BYTES - TextWindow.BYTE_ORDER_MARK_BYTES;
     int end = isCut && head.contains("\n") ? head.lastIndexOf('\n') : head.length();
     String whole = new String(head.substring(0, end).getBytes(ISO_8859_1), UTF_8);
+    if (isCut && end == head.length()) {
+      // A long line has lost the end of its list, and of any quotes around that.
+      whole += whole.matches("(?s)[^\\]}]*[\\[{][^\\]}]*") ? "]" : "";
+      whole += FirstLines.hasOddQuotes(whole) ? "\"" : "";
+    }
     text = settings.backslashEscapes() ? whole.replace("\\\\", "_").replace("\\\"", "_") : whole;
   }
 
-  /** The dialect of the input, unless this file cannot have it. */
+  /** The dialect of the input, unless this file as a whole has another. */
   Dialect obeying(Optional<Dialect> bound) {
     if (bound.isEmpty()) {
-      return bind(/* isFirst= */ true);
+      return bind(List.of());
     }
-    Dialect dialect = bound.get();
-    Optional<Shape> own = shapeIn(dialect.separator(), dialect.comment());
-    if (own.equals(dialect.firstLine())) {
-      if (startsFile && !statesHeader() && own.orElseThrow().fields() == 3) {
-        new Doubts(head(dialect.comment()), dialect, settings, sink, false).refuseRowNumbers();
+    Dialect usual = bound.get();
+    FirstLines head = head(usual.comment());
+    Optional<Shape> first = head.all().findFirst().map(line -> shapeOf(line, usual.separator()));
+    if (first.equals(usual.firstLine())) {
+      if (startsFile && !statesHeader() && usual.fields() == 3) {
+        new Doubts(head, usual, settings, sink, false).refuseRowNumbers();
       }
-      return dialect;
+      return usual;
     }
-    Dialect another = bind(/* isFirst= */ false);
-    if (settings.header() == FileInput.Header.PRESENT
-        && content.areLinks()
-        && !content.numericIds()
-        && !content.choosesColumns()
-        && own.isPresent()
-        && hasColumns(dialect)
-        && hasColumns(another)
-        && hasNames(dialect) != hasNames(another)) {
-      throw new BadInputException(
-          location
-              + (hasNames(dialect)
-                  ? ": its first line does not name source and target, as the first file's does"
-                  : ": its first line names source and target, and the first file's does not")
-              + "; give each file that header, or add --columns 0,1 if each has one of its own");
-    }
-    return another;
-  }
-
-  /** pandas saves an empty frame as the one line {@code ""}. */
-  private static boolean hasColumns(Dialect dialect) {
-    return dialect.firstLine().filter(shape -> shape.fields() != 1).isPresent();
-  }
-
-  private static boolean hasNames(Dialect dialect) {
-    return dialect.firstLine().filter(shape -> shape.traits().contains(Trait.NAMES)).isPresent();
+    List<String> records = records();
+    char sign = (char) usual.separator();
+    char separator =
+        statedSeparator()
+            .orElseGet(() -> choiceIn(records).inPlaceOf(sign, usual.ids() == Ids.ONLY_URLS));
+    // One line cannot show that tabs, which separate all others, have given way to spaces.
+    boolean obeys = separator == sign && usual.has(Trait.TABS) && header().isEmpty() && !hasTabs();
+    Dialect own = obeys ? usual : dialectAt(separator, usual.padded(), usual.ids());
+    return checked(own, /* isFirst= */ false, doubts -> doubts.refuseLackOfHeader(usual));
   }
 
   /** Whether the file has anything to bind a dialect from. */
@@ -104,37 +102,74 @@ public final class TextBinding {
     return head(comment()).all().findAny().isPresent();
   }
 
-  Dialect bind(boolean isFirst) {
+  /** Whether the first lines of these files are enough to bind their input. */
+  static boolean areEnough(List<TextBinding> files) {
+    return files.stream().anyMatch(file -> file.isCut)
+        || files.stream().flatMap(file -> file.lines().stream()).count() >= FirstLines.SAMPLED;
+  }
+
+  /** For the first file of an input. The lines of these further ones count as its own. */
+  Dialect bind(List<TextBinding> further) {
+    List<String> records = records();
+    List<String> all =
+        Stream.concat(records.stream(), further.stream().flatMap(file -> file.records().stream()))
+            .toList();
+    char common = statedSeparator().orElseGet(() -> choiceIn(all).betweenFields(Optional.empty()));
+    char separator =
+        further.isEmpty() || statedSeparator().isPresent()
+            ? common
+            : choiceIn(records).inPlaceOf(common, idsIn(all, common) == Ids.ONLY_URLS);
+    // The first file may be one odd line.
+    TextBinding model =
+        further.stream()
+            .filter(file -> separator == '\t' && !hasTabs() && file.hasTabs())
+            .findFirst()
+            .orElse(this);
+    Dialect dialect =
+        model.dialectAt(
+            separator,
+            FirstLines.most(all, line -> isPadded(line, separator)),
+            idsIn(separator == common ? all : records, separator));
+    return checked(dialect, /* isFirst= */ true, _ -> {});
+  }
+
+  private Dialect checked(Dialect dialect, boolean isFirst, Consumer<Doubts> ofHeader) {
+    Doubts doubts = new Doubts(head(comment()), dialect, settings, sink, isFirst);
+    if (!statesHeader()) {
+      doubts.check(isDetected(lines(), (char) dialect.separator()));
+    } else {
+      ofHeader.accept(doubts);
+    }
+    doubts.refuseCommentsLikeLinks();
+    return dialect;
+  }
+
+  private List<String> lines() {
+    if (sampled == null) {
+      sampled = head(comment()).sample();
+    }
+    // Comments must be split to see if they are records.
+    return sampled.isEmpty() && sink.checksComments()
+        ? head(Dialect.NO_COMMENT).sample().stream()
+            .filter(line -> ID_BEFORE_SEPARATOR.matcher(line).lookingAt())
+            .toList()
+        : sampled;
+  }
+
+  private boolean hasTabs() {
+    return Stream.concat(header().stream(), lines().stream()).anyMatch(line -> line.contains("\t"));
+  }
+
+  private List<String> records() {
     if (settings.syntax().comment().isEmpty()
         && content.areLinks()
         && !content.numericIds()
         && !format.csv()) {
       Doubts.refuseOtherComments(location, text);
     }
-    FirstLines head = head(comment());
-    List<String> lines = head.sample();
-    if (lines.isEmpty() && sink.checksComments()) {
-      // These must be split to see if they are records.
-      lines =
-          head(Dialect.NO_COMMENT).sample().stream()
-              .filter(line -> ID_BEFORE_SEPARATOR.matcher(line).lookingAt())
-              .toList();
-    }
-    Optional<String> header = headerOf(head, lines);
-    boolean inFirstLine = header.isPresent() && !lines.isEmpty() && headerIsFirstLine();
-    List<String> records = lines.subList(inFirstLine ? 1 : 0, lines.size());
-    char separator = separatorOf(header, records);
-    Dialect dialect =
-        (content.kind() == Kind.ROWS && !format.csv()
-                ? ofRows(separator, header, records)
-                : ofColumns(separator, header, records))
-            .withIds(idsIn(header, records, separator));
-    Doubts doubts = new Doubts(head, dialect, settings, sink, isFirst);
-    if (!statesHeader()) {
-      doubts.check(isDetected(lines, separator));
-    }
-    doubts.refuseCommentsLikeLinks();
-    return dialect;
+    List<String> lines = lines();
+    boolean headed = header().isPresent() && !lines.isEmpty() && headerIsFirstLine();
+    return lines.subList(headed ? 1 : 0, lines.size());
   }
 
   private int comment() {
@@ -165,11 +200,12 @@ public final class TextBinding {
         && settings.syntax().headerLine().isEmpty();
   }
 
-  private Optional<String> headerOf(FirstLines head, List<String> lines) {
+  private Optional<String> header() {
+    List<String> lines = lines();
     if (!settings.syntax().headerLine().isEmpty()) {
       return Optional.of(FirstLines.masked(settings.syntax().headerLine()));
     } else if (settings.header() == FileInput.Header.LAST_COMMENT) {
-      return head.lastComment().or(() -> lines.stream().findFirst());
+      return head(comment()).lastComment().or(() -> lines.stream().findFirst());
     }
     return lines.stream()
         .findFirst()
@@ -191,32 +227,46 @@ public final class TextBinding {
     return new SeparatorChoice(location, records, content, named(), settings.syntax().lists());
   }
 
-  private char separatorOf(Optional<String> header, List<String> records) {
+  /** That of the option, or of the header. */
+  private Optional<Character> statedSeparator() {
     String given = settings.syntax().separator();
-    if (!given.isEmpty()) {
-      return given.charAt(0);
-    } else if (content.kind() == Kind.ROWS) {
-      // A page without links may have no separator, and any one target may have that byte.
-      boolean hive =
-          records.stream()
-              .anyMatch(line -> has(line.strip().split("[ \t]", 2)[0] + "_", Dialect.HIVE));
-      return hive ? Dialect.HIVE : named();
-    }
-    return header.isPresent()
-        ? choiceIn(records).afterName(header.get())
-        : choiceIn(records).betweenFields();
+    return given.isEmpty()
+        ? header()
+            .filter(_ -> content.kind() != Kind.ROWS)
+            .map(header -> choiceIn(records()).afterName(header))
+        : Optional.of(given.charAt(0));
   }
 
-  private Dialect ofRows(char separator, Optional<String> header, List<String> records) {
-    return dialect(
-        Splitting.BLANKS,
-        separator,
-        comment(),
-        isQuoted(header, records),
-        separator != Dialect.HIVE);
+  /**
+   * @param usuallyPadded decides if as many records have spaces after their separators as lack them
+   */
+  private Dialect dialectAt(char separator, boolean usuallyPadded, Ids ids) {
+    Optional<String> header = header();
+    List<String> records = records();
+    Dialect dialect =
+        content.kind() == Kind.ROWS && !format.csv()
+            ? dialect(
+                Splitting.BLANKS,
+                separator,
+                comment(),
+                isQuoted(header, records),
+                separator != Dialect.HIVE)
+            : ofColumns(separator, header, records, usuallyPadded);
+    List<Shape> shapes =
+        head(dialect.comment())
+            .all()
+            .limit(header.isPresent() ? 1 : SHAPED)
+            .map(line -> shapeOf(line, dialect.separator()))
+            .toList();
+    Shape usual =
+        shapes.stream()
+            .max(Comparator.comparingInt(shape -> Collections.frequency(shapes, shape)))
+            .orElse(new Shape(0, List.of(), List.of()));
+    return dialect.boundFrom(usual, ids);
   }
 
-  private Dialect ofColumns(char separator, Optional<String> header, List<String> records) {
+  private Dialect ofColumns(
+      char separator, Optional<String> header, List<String> records, boolean usuallyPadded) {
     boolean given = !settings.syntax().separator().isEmpty();
     boolean blank = separator == ' ' || separator == '\t';
     boolean quoted = !content.keepsSpaces() && isQuoted(header, records);
@@ -228,10 +278,9 @@ public final class TextBinding {
       }
       quoted = false;
     }
-    List<String> lines = Stream.concat(header.stream(), records.stream()).toList();
-    boolean hasTabs = lines.stream().anyMatch(line -> line.contains("\t"));
+    boolean hasTabs = hasTabs();
     if (content.hasProse()
-        && (separator == ' ' || (blank && !hasTabs && !lines.isEmpty()))
+        && (separator == ' ' || (blank && !hasTabs && hasLines()))
         && !quoted
         && !settings.csv()) {
       throw new BadInputException(
@@ -253,38 +302,39 @@ public final class TextBinding {
           true);
     }
     char single = !blank || given ? separator : format.namedTsv() || hasTabs ? '\t' : ' ';
+    long lead =
+        2 * records.stream().filter(line -> isPadded(line, single)).count() - records.size();
     boolean padded =
-        Stream.concat(header.stream(), records.stream().limit(1))
-            .anyMatch(line -> isPadded(line, single));
+        header.filter(line -> isPadded(line, single)).isPresent()
+            || (lead == 0 ? usuallyPadded : lead > 0);
     return dialect(Splitting.CSV, single, comment(), single != Dialect.HIVE, padded);
   }
 
-  private Dialect dialect(
+  private static Dialect dialect(
       Splitting splitting, char separator, int comment, boolean quotes, boolean padded) {
-    Shape shape = shapeIn(separator, comment).orElse(new Shape(0, List.of()));
-    return new Dialect(
-        splitting, separator, comment, quotes, padded, Optional.of(shape), Ids.OTHER);
+    return new Dialect(splitting, separator, comment, quotes, padded, Optional.empty(), Ids.OTHER);
   }
 
-  /** Leaves out lines that may be headers, which are judged by what the others have. */
-  private Ids idsIn(Optional<String> header, List<String> records, char separator) {
+  /** Leaves out what may be a header, a rule or a footer, and allows for two more stray lines. */
+  private Ids idsIn(List<String> records, char separator) {
     List<List<String>> lines =
         records.stream()
-            .filter(line -> !header.equals(Optional.of(line)))
-            .map(line -> fieldsOf(line, separator))
-            .filter(
-                fields ->
-                    sink.naming(FirstLines.at(fields, content.idPositions()))
-                        == RecordSink.Naming.UNKNOWN)
+            .filter(Predicate.not(header().orElse("")::equals))
+            .map(line -> FirstLines.at(fieldsOf(line, separator), content.idPositions()))
+            .filter(ids -> sink.naming(ids) == RecordSink.Naming.UNKNOWN)
             .toList();
-    Predicate<List<String>> hasUrl = fields -> Doubts.areUrls(fields, content);
-    if (lines.stream().anyMatch(hasUrl)
-        && lines.stream().filter(fields -> fields.size() > 1).allMatch(hasUrl)) {
-      return Ids.URLS;
+    Predicate<List<String>> hasUrl = ids -> ids.stream().anyMatch(FirstLines::isUrl);
+    List<List<String>> urls = lines.stream().filter(hasUrl).toList();
+    Predicate<List<String>> isOther =
+        ids -> !ids.contains("") && !ids.getFirst().matches("[-+=(].*");
+    if (lines.stream().filter(hasUrl.negate().and(isOther)).distinct().count()
+        < Math.min(3, urls.size())) {
+      Predicate<String> isPage = id -> FirstLines.isUrl(id) || id.matches("|NA|NULL|\\\\N");
+      return content.areLinks() && FirstLines.most(urls, ids -> ids.stream().allMatch(isPage))
+          ? Ids.ONLY_URLS
+          : Ids.URLS;
     }
-    return lines.stream()
-            .flatMap(fields -> FirstLines.at(fields, content.idPositions()).stream())
-            .anyMatch(Doubts::isDigits)
+    return lines.stream().flatMap(List::stream).anyMatch(Doubts::isDigits)
         ? Ids.NUMBERS
         : Ids.OTHER;
   }
@@ -325,11 +375,6 @@ public final class TextBinding {
         && !has(line.replace((char) separator + " ", ""), separator);
   }
 
-  /** That of the first line that is no comment. */
-  private Optional<Shape> shapeIn(int separator, int comment) {
-    return head(comment).all().findFirst().map(line -> shapeOf(line, separator));
-  }
-
   private Shape shapeOf(String line, int separator) {
     boolean rows = content.kind() == Kind.ROWS;
     List<String> fields = fieldsOf(line, separator);
@@ -359,7 +404,13 @@ public final class TextBinding {
         separator == ' ' && content.choosesColumns()
             ? Collections.max(content.positions()) + 1
             : Integer.MAX_VALUE;
-    return new Shape(rows ? 0 : Math.min(counted, fields.size()), traits);
+    List<String> names =
+        statesHeader() && headerIsFirstLine()
+            ? FirstLines.at(fields, content.idPositions()).stream()
+                .map(name -> name.toLowerCase(Locale.ROOT))
+                .toList()
+            : List.of();
+    return new Shape(rows ? 0 : Math.min(counted, fields.size()), traits, names);
   }
 
   /** The options that state how a split is read; empty if it is not bound as text. */

@@ -134,7 +134,8 @@ final class PointSurvey {
       return packed.filter(one -> one.count() > 0);
     }
     Optional<Footer> footer = records.footer(PointFile.wholeOf(file));
-    Optional<VectorLayout.Described> found = VectorLayout.describe(records, listed, points.files());
+    Optional<VectorLayout.Described> found =
+        VectorLayout.describe(records, listed, points.files(), points.textIds());
     if (found.isEmpty()) {
       return Optional.empty();
     }
@@ -209,7 +210,7 @@ final class PointSurvey {
           break;
         }
         Optional<Set<String>> theirs =
-            VectorLayout.describe(records, file, other.files())
+            VectorLayout.describe(records, file, other.files(), other.textIds())
                 .map(found -> found.layout().columns().dimensionsIn(found.schema()).keySet());
         if (theirs.equals(Optional.of(Set.copyOf(own)))) {
           return List.copyOf(theirs.get());

@@ -158,10 +158,12 @@ final class RecordVectors implements RecordSink {
   }
 
   private void readSpelt(String list) {
-    if (!list.matches("(?s)\\[.*]|\\{.*}")) {
+    int bracket = list.matches("(?s)\\[.*]|\\{.*}") ? 1 : 0;
+    if (bracket == 0 && !list.matches("[-+.0-9eE, ]+")) {
       throw new BadRecordException("a list of numbers");
     }
-    String[] elements = BETWEEN_ELEMENTS.split(list.substring(1, list.length() - 1).strip(), -1);
+    String[] elements =
+        BETWEEN_ELEMENTS.split(list.substring(bracket, list.length() - bracket).strip(), -1);
     requireLength(elements.length);
     for (int i = 0; i < vector.length; i++) {
       vector[i] = parse(elements[i]);

@@ -32,7 +32,9 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   enum Shape {
     /** One list of numbers. */
     LIST,
-    /** One field of text that spells such a list, as pandas and pgvector write it. */
+    /**
+     * One field of text that spells such a list, as pandas, pgvector and Hadoop's jobs write it.
+     */
     SPELT_LIST,
     /** A column for each dimension. */
     WIDE,
@@ -44,6 +46,10 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   private static final Pattern NUMBER =
       Pattern.compile("(?i)\\s*[-+]?([0-9]*\\.?[0-9]+\\.?(e[-+]?[0-9]+)?|nan|inf(inity)?)\\s*");
   private static final Pattern FRACTION = Pattern.compile("\\s*[-+]?[0-9]*\\.[0-9]+\\s*");
+
+  /** In brackets, or numbers alone. {@code 0,5} may be one number. */
+  static final Pattern SPELT =
+      Pattern.compile("(?s)\\s*[\\[{].*|(?![-+]?[0-9]+,[0-9]+$)[-+.0-9eE]++[, ][-+.0-9eE, ]++");
 
   /** The names of dimensions are alike but for a number, or are single letters. */
   private static final Pattern DIMENSION = Pattern.compile("(.*?)[0-9]+|\\p{L}");
@@ -192,7 +198,7 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   private static Optional<Shape> shapeOf(Schema schema, int column, List<String> firstRecord) {
     if (!schema.isTyped()) {
       String field = column < firstRecord.size() ? firstRecord.get(column) : "";
-      return field.matches("(?s)\\s*[\\[{].*")
+      return SPELT.matcher(field).matches()
           ? Optional.of(Shape.SPELT_LIST)
           : Optional.of(Shape.WIDE)
               .filter(_ -> field.isEmpty() || (schema.hasNames() && column > 0) || isNumber(field));

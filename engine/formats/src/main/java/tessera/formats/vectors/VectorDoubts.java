@@ -1,10 +1,14 @@
 package tessera.formats.vectors;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
+import tessera.formats.records.Printable;
 
 /**
  * Refuses vectors without a header whose first lines have a second reading, and names the option
@@ -18,6 +22,8 @@ record VectorDoubts(String location, List<List<String>> lines) {
 
   private static final Predicate<String> IS_POSITION =
       Pattern.compile("0|[1-9][0-9]{0,17}").asMatchPredicate();
+  private static final Pattern ENDS_IN_NUMBER =
+      Pattern.compile("(.+)[\\s,;|:\001]([-+]?[0-9]*\\.?[0-9]+([eE][-+]?[0-9]+)?)");
   private static final Predicate<String> IS_WHOLE =
       Pattern.compile("[-+]?[0-9]+").asMatchPredicate();
 
@@ -62,17 +68,69 @@ record VectorDoubts(String location, List<List<String>> lines) {
       boolean onlyFirstIsText = keys.stream().skip(1).allMatch(VectorColumns::isNumber);
       doubt = onlyFirstIsText ? "has a word above numbers" : "";
     } else {
-      boolean counts = keys.size() >= ASCENDING_ROWS && ascend(keys.subList(0, ASCENDING_ROWS));
-      boolean standsApart =
-          keys.stream().allMatch(IS_WHOLE)
-              && keys.stream().distinct().count() == keys.size()
-              && haveNoWholeNumbers(lines, chosen.elements().subList(1, last + 1));
-      doubt = counts || standsApart ? "may be a key that counts the rows" : "";
+      doubt =
+          mayBeKeys(keys, chosen.elements().subList(1, last + 1))
+              ? "may be a key that counts the rows"
+              : "";
     }
     if (!doubt.isEmpty()) {
       throw refusal(
           "its first column %s; add --columns 0,1..%d if it holds ids, or --columns 0..%2$d if it is a dimension"
               .formatted(doubt, last));
+    }
+  }
+
+  /**
+   * Whether they are whole numbers that hardly repeat, and either ascend or stand beside fractions.
+   * A few lines may be so by chance, unless only these are spelt without a point.
+   */
+  private boolean mayBeKeys(List<String> keys, List<Integer> others) {
+    if (!keys.stream().allMatch(VectorDoubts::isWhole)) {
+      return false;
+    }
+    double[] values = keys.stream().mapToDouble(Double::parseDouble).toArray();
+    long distinct = DoubleStream.of(values).distinct().count();
+    if (values.length < ASCENDING_ROWS) {
+      return distinct == values.length
+          && keys.stream().allMatch(IS_WHOLE)
+          && haveNoWholeNumbers(lines, others);
+    }
+    double[] first = Arrays.copyOf(values, ASCENDING_ROWS);
+    boolean ascend =
+        Arrays.equals(first, DoubleStream.of(first).sorted().toArray())
+            && 2 * DoubleStream.of(first).distinct().count() >= first.length;
+    boolean fractions =
+        !lines.stream()
+            .flatMap(row -> others.stream().map(row::get))
+            .allMatch(VectorDoubts::isWhole);
+    return ascend || (fractions && 8 * distinct > 7L * values.length);
+  }
+
+  private static boolean isWhole(String field) {
+    return field.matches("\\s*[-+]?[0-9.]+([eE][-+]?[0-9]+)?\\s*")
+        && VectorColumns.isNumber(field)
+        && Double.parseDouble(field) % 1 == 0;
+  }
+
+  /**
+   * Throws if the ids may end in the first dimension, after another sign than the others have
+   * between them. Whole numbers there belong to ids such as {@code item 7}, which need them to
+   * differ.
+   */
+  void refuseNumberInIds(VectorColumns chosen) {
+    List<Matcher> ids =
+        lines.stream()
+            .map(line -> ENDS_IN_NUMBER.matcher(line.getFirst()))
+            .filter(Matcher::matches)
+            .toList();
+    if (chosen.id().orElse(-1) == 0
+        && chosen.shape() == VectorColumns.Shape.WIDE
+        && 2 * ids.size() > lines.size()
+        && (2 * ids.stream().map(id -> id.group(1)).distinct().count() > ids.size()
+            || !ids.stream().allMatch(id -> isWhole(id.group(2))))) {
+      throw refusal(
+          "the id %s may end in the first dimension; add --separator with the sign before that number if it does, or else with the sign after it"
+              .formatted(Printable.of(ids.getFirst().group())));
     }
   }
 

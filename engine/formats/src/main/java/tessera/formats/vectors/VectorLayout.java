@@ -97,7 +97,7 @@ record VectorLayout(VectorColumns columns, int fields, Lines lines, List<String>
     Optional<VectorLayout> layout =
         file.layout().isPresent()
             ? file.layout().map(Recorded::layout)
-            : describe(files, file, input).map(Described::layout);
+            : describe(files, file, input, /* textIds= */ false).map(Described::layout);
     return layout.map(
         found -> file.columns().isEmpty() ? found : found.withElements(file.columns()));
   }
@@ -108,8 +108,8 @@ record VectorLayout(VectorColumns columns, int fields, Lines lines, List<String>
   }
 
   /** Looks at the start of a file. Empty if it has no records. */
-  static Optional<Described> describe(RecordFiles files, PointFile file, FileInput input)
-      throws IOException {
+  static Optional<Described> describe(
+      RecordFiles files, PointFile file, FileInput input, boolean textIds) throws IOException {
     Split split = file.wholeIn(input);
     InputRules rules = files.files().rules();
     Probe probe = new Probe(Lines.USUAL, List.of()).look(files, split);
@@ -139,6 +139,9 @@ record VectorLayout(VectorColumns columns, int fields, Lines lines, List<String>
       if (inDoubt && input.header() == FileInput.Header.ABSENT) {
         doubts.refuseNumberedHeader(columns, probe.isDelimited);
       }
+      if (inDoubt && input.syntax().separator().isEmpty()) {
+        doubts.refuseNumberInIds(columns);
+      }
       if (requested.isEmpty()) {
         doubts.refuseFirstColumn(columns);
       }
@@ -149,7 +152,8 @@ record VectorLayout(VectorColumns columns, int fields, Lines lines, List<String>
             && input.syntax().comment().isEmpty()
             && columns.id().orElse(-1) == 0
             && !schema.isTyped()
-            && !VectorColumns.isNumber(first.getFirst());
+            && (textIds
+                || !probe.lines.stream().map(List::getFirst).allMatch(VectorColumns::isNumber));
     Lines lines = words ? Lines.WORDS : probe.kind;
     return Optional.of(new Described(schema, new VectorLayout(columns, probe.width, lines, late)));
   }
