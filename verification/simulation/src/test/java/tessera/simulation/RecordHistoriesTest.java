@@ -252,6 +252,37 @@ class RecordHistoriesTest extends RecordsCluster {
     assertThat(status()).contains("the store has later records");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void lostControllersOfACopyTakeItsRecordsOnlyIfItsWorkersShowThatTheyAreTheirs(
+      boolean losesWorkers) {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    cluster.ensemble().copyDisks();
+    cluster.machines().forEach(cluster::start);
+    ask(adding(1));
+    world.eventQueue().runFor(2 * SECOND);
+
+    loseControllers(
+        () ->
+            cluster.workers().stream()
+                .filter(_ -> losesWorkers)
+                .forEach(
+                    it -> {
+                      takeAway(it);
+                      cluster.start(it);
+                    }));
+
+    if (losesWorkers) {
+      requireNoAnswer();
+    } else {
+      assertThat(get("job")).isEqualTo(101);
+      ask(adding(2));
+      restart();
+      assertThat(get("job")).isEqualTo(102);
+    }
+  }
+
   @Test
   void heirTakesTheRecordsThatItWasGivenBesideThoseOfACopy() {
     serve();

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import tessera.core.metadata.RecordState;
 import tessera.core.metadata.RecordState.Order;
 import tessera.core.records.RecordCheck.Disks;
@@ -78,6 +79,29 @@ final class Comparison {
 
   private boolean hasNews() {
     return survey.hasNewsFor(own, place);
+  }
+
+  /**
+   * For controllers without records, in a store that has those of an original and of its copies:
+   * the only ones that the workers can have followed.
+   */
+  Optional<String> fork() {
+    if (!own.isBlank()
+        || disks == Disks.COPIED
+        || !survey.hasForks()
+        || survey.forks().containsValue(RecordState.BLANK)) {
+      return Optional.empty();
+    }
+    List<Heartbeat> workers = settings.workers().get();
+    Map<String, RecordState> all = new TreeMap<>(survey.forks());
+    all.values().removeIf(it -> objectionOf(workers, it, store).isPresent());
+    if (survey.head().isPresent()
+        && (survey.content().isEmpty() || objectionOf(workers, survey.state(), store).isEmpty())) {
+      all.put(survey.records().name(), survey.state());
+    }
+    boolean isProven =
+        all.size() == 1 && workers.stream().anyMatch(it -> it.confirmed().revision() > 0);
+    return all.keySet().stream().findAny().filter(_ -> isProven && survey.left().isEmpty());
   }
 
   /** Whether the store's records are to be taken, unless a doubt says to keep these. */

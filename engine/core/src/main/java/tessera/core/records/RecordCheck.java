@@ -177,8 +177,8 @@ public final class RecordCheck {
     boolean blank = Term.isBlank(log.entries());
     if (isReplaced()) {
       return "";
-    } else if (blank && log.survey().filter(Survey::hasForks).isPresent()) {
-      return "has no records, and the store has those of this cluster and of copies of it. Start a new cluster from one of them, with --from-store";
+    } else if (blank && !isMarked() && log.survey().filter(Survey::hasForks).isPresent()) {
+      return "has no records, and the store has those of this cluster and of copies of it. Start the workers that still have their disks, which can show which are theirs. Or start a new cluster from one of them, with --from-store";
     } else if (isMarked() || (blank && settings.inheritsRecords())) {
       String why =
           importing
@@ -202,7 +202,10 @@ public final class RecordCheck {
       return;
     }
     Survey survey = log.survey().orElseThrow();
-    if (found.get().isReplaced()) {
+    Optional<String> fork = found.get().fork().filter(_ -> !isMarked());
+    if (fork.isPresent()) {
+      writeAndTakeOver(RecordImport.mark(fork.get()));
+    } else if (found.get().isReplaced()) {
       halt(survey.records().store());
     } else if (isMarked()) {
       if (survey.head().isPresent()) {
@@ -218,7 +221,7 @@ public final class RecordCheck {
         stopLeading();
       } else if (doubts().stream().noneMatch(Doubt::keepsOwn) && found.get().callsForImport()) {
         // A deposed leader, to which its successor's records look later, gets no further.
-        writeAndTakeOver(RecordImport.mark(false));
+        writeAndTakeOver(RecordImport.mark(survey.records().name()));
       }
     }
   }

@@ -56,6 +56,9 @@ public final class RecordImport {
   /** Its value says whether some of the controllers' own records have been replaced. */
   static final String IMPORTING = "records-importing";
 
+  /** Comes with the mark, and names the records. */
+  static final String SOURCE = "records-importing-from";
+
   /** Leaders that reached neither the store nor a worker that is heard may have made stamps. */
   private static final long SKIPPED_TERMS = 8;
 
@@ -144,8 +147,8 @@ public final class RecordImport {
       }
     }
     Map<String, byte[]> own = new TreeMap<>(metadata.initial());
-    own.remove(IMPORTING);
-    scope.post(() -> write(own, List.of(IMPORTING), () -> scope.post(done, own)));
+    own.keySet().removeAll(Set.of(IMPORTING, SOURCE));
+    scope.post(() -> write(own, List.of(IMPORTING, SOURCE), () -> scope.post(done, own)));
   }
 
   /** On a task. */
@@ -209,7 +212,7 @@ public final class RecordImport {
     Lineage lineage = state.lineage().withImport(term, version.revision());
     next.put(Lineage.KEY, Wire.encode(Lineage.class, lineage));
     next.put(KnownDisks.KEY, Wire.encode(KnownDisks.class, KnownDisks.NONE));
-    next.keySet().removeAll(Set.of(IMPORTING, RecordCheck.SUCCESSOR, Fork.SERVERS));
+    next.keySet().removeAll(Set.of(IMPORTING, SOURCE, RecordCheck.SUCCESSOR, Fork.SERVERS));
 
     Optional<Place> before = Place.in(next);
     Volumes volumes = Volumes.above(List.of(records.store()), environment.files().mounts());
@@ -243,13 +246,14 @@ public final class RecordImport {
             KnownDisks.KEY,
             Imported.KEY,
             RecordCheck.SUCCESSOR,
+            SOURCE,
             IMPORTING);
     Set<String> all = new TreeSet<>(own.keySet());
     all.addAll(next.keySet());
     List<String> differing = new ArrayList<>(all);
     differing.removeIf(key -> last.contains(key) || Arrays.equals(own.get(key), next.get(key)));
     if (!differing.isEmpty() && !differing.equals(List.of(Fork.SERVERS))) {
-      metadata.write(mark(true), Set.of(), () -> {});
+      metadata.write(Map.of(IMPORTING, Wire.encode(Boolean.class, true)), Set.of(), () -> {});
     }
     for (int i = 0; i < differing.size(); i += KEYS_AT_ONCE) {
       write(next, differing.subList(i, Math.min(differing.size(), i + KEYS_AT_ONCE)), () -> {});
@@ -265,7 +269,8 @@ public final class RecordImport {
     metadata.write(puts, deletes, written);
   }
 
-  static Map<String, byte[]> mark(boolean partial) {
-    return Map.of(IMPORTING, Wire.encode(Boolean.class, partial));
+  static Map<String, byte[]> mark(String source) {
+    return Map.of(
+        IMPORTING, Wire.encode(Boolean.class, false), SOURCE, Wire.encode(String.class, source));
   }
 }

@@ -179,6 +179,10 @@ final class RecordLog implements MetadataStore, RecordGate {
   }
 
   private String nameIn(String store) {
+    byte[] source = entries.get(RecordImport.SOURCE);
+    if (source != null) {
+      return Wire.decode(String.class, source);
+    }
     int fork = Fork.idIn(entries);
     return ownPlace()
         .filter(place -> place.store().equals(store))

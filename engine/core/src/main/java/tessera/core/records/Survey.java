@@ -3,6 +3,7 @@ package tessera.core.records;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import tessera.core.metadata.RecordState;
 import tessera.core.metadata.RecordState.Order;
 import tessera.core.records.RecordDirectory.Head;
@@ -13,7 +14,8 @@ import tessera.core.records.RecordDirectory.Owner;
  *
  * @param left see {@link RecordDirectory#left}
  * @param content the records themselves, if the controllers' own were not known to include them
- * @param hasForks whether a copy of the cluster has records there that the controllers lack
+ * @param forks the records of the cluster's copies, or of its original, that the controllers lack,
+ *     by name. Only controllers without any read them; and nobody knows those that have left
  */
 record Survey(
     RecordDirectory records,
@@ -21,7 +23,7 @@ record Survey(
     Optional<Owner> left,
     Optional<Head> head,
     Optional<Map<String, byte[]>> content,
-    boolean hasForks) {
+    Map<String, RecordState> forks) {
   /** On a task, for controllers whose records are in that state, and have that place here. */
   static Survey of(
       RecordDirectory records,
@@ -38,22 +40,32 @@ record Survey(
         records.left(),
         head,
         isNew && owner.stream().allMatch(settings::isOwn) ? records.read() : Optional.empty(),
-        hasForks(records, own, settings));
+        forksBeside(records, own, settings));
   }
 
-  private static boolean hasForks(RecordDirectory records, RecordState own, RecordSettings settings)
-      throws IOException {
+  private static Map<String, RecordState> forksBeside(
+      RecordDirectory records, RecordState own, RecordSettings settings) throws IOException {
+    Map<String, RecordState> forks = new TreeMap<>();
     for (RecordDirectory each : RecordDirectory.allIn(records.files(), records.store())) {
-      if (!each.equals(records)
-          && each.name().startsWith(settings.name() + "-")
-          && (each.head().filter(it -> !isKnown(it, own, Optional.empty())).isPresent()
-              || each.left().isPresent())
+      if (each.equals(records)
+          || !(each.name() + "-").startsWith(settings.name() + "-")
+          || each.name().contains(RecordDirectory.ASIDE)
           // An operator has chosen this cluster's records over those of its predecessor's copies.
-          && (!settings.inheritsRecords() || each.owner().stream().allMatch(settings::isOwn))) {
-        return true;
+          || (settings.inheritsRecords() && !each.owner().stream().allMatch(settings::isOwn))) {
+        continue;
+      }
+      if (each.left().isPresent()) {
+        forks.put(each.name(), RecordState.BLANK);
+      } else if (each.head().filter(it -> !isKnown(it, own, Optional.empty())).isPresent()) {
+        Optional<Map<String, byte[]>> read = own.isBlank() ? each.read() : Optional.empty();
+        forks.put(each.name(), read.map(RecordState::of).orElse(RecordState.BLANK));
       }
     }
-    return false;
+    return forks;
+  }
+
+  boolean hasForks() {
+    return !forks.isEmpty();
   }
 
   /** Whoever has recorded its place has dealt with all that earlier owners wrote there. */
