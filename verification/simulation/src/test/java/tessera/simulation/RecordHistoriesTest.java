@@ -362,12 +362,13 @@ class RecordHistoriesTest extends RecordsCluster {
     cluster.machines().forEach(machine -> machine.unmount(STORE));
     List<SimulatedProcess> processes =
         cluster.machines().stream().flatMap(it -> it.process().stream()).toList();
-    processes.forEach(SimulatedProcess::hidePauses);
+    long pausedAt = world.eventQueue().now();
     processes.forEach(SimulatedProcess::pause);
     new SimulatedClient(startHeir("heir"), "writer", SECOND).ask(adding(1), replies::add);
     await(() -> !replies.isEmpty());
     replies.clear();
 
+    processes.forEach(it -> it.hide(world.eventQueue().now() - pausedAt));
     processes.forEach(SimulatedProcess::resume);
 
     requireNoAnswer();
