@@ -14,9 +14,14 @@ public final class NearPairs {
   private static final int BATCH = 4 * Filter.SLOTS;
 
   /** Lets a similarity of 1 join two multiples of one vector, which round differently. */
-  private static final double ROUNDING = 1e-13;
+  private static final double ROUNDING = 5e-14;
 
+  /** More than scaling two vectors to length 1 in floats can change their distance. */
+  private static final double SCALING_ERROR = 1e-6;
+
+  private final double similarity;
   private final double squaredRadius;
+  private final List<float[]> members;
   private final ObjIntConsumer<Long> pairs;
   private final Metric.Scaler scaler;
   private final Within[] batch = new Within[BATCH];
@@ -29,6 +34,7 @@ public final class NearPairs {
 
   /** A vector in search of the members within the radius. */
   final class Within extends Query {
+    private final float[] unscaled = new float[members.getFirst().length];
     private int joined;
 
     Within() {
@@ -53,7 +59,8 @@ public final class NearPairs {
 
     @Override
     void offer(int member, double distance) {
-      if (distance <= squaredRadius) {
+      if (distance <= squaredRadius
+          && cosine(unscaled, members.get(member)) >= similarity - ROUNDING) {
         pairs.accept(number, member);
         joined = joined == NONE ? member : joined;
         parents[rootOf(member)] = rootOf(joined);
@@ -68,6 +75,8 @@ public final class NearPairs {
    */
   public NearPairs(List<float[]> members, double similarity, ObjIntConsumer<Long> pairs) {
     this.pairs = pairs;
+    this.members = members;
+    this.similarity = similarity;
     squaredRadius = squaredRadius(similarity);
     scaler = new Metric.Scaler(members.getFirst().length);
     parents = IntStream.range(0, members.size()).toArray();
@@ -77,14 +86,28 @@ public final class NearPairs {
     search = new Search(units.bounds(), batch);
   }
 
-  /** The squared distance of two vectors of length 1 that have this cosine. */
+  /** Two vectors that have this cosine are within this squared distance once they are scaled. */
   static double squaredRadius(double similarity) {
-    return 2 * (1 - similarity) + ROUNDING;
+    double radius = Math.sqrt(2 * (1 - similarity)) + SCALING_ERROR;
+    return radius * radius;
+  }
+
+  private static double cosine(float[] one, float[] other) {
+    double product = 0;
+    double ofOne = 0;
+    double ofOther = 0;
+    for (int i = 0; i < one.length; i++) {
+      product += (double) one[i] * other[i];
+      ofOne += (double) one[i] * one[i];
+      ofOther += (double) other[i] * other[i];
+    }
+    return product / Math.sqrt(ofOne * ofOther);
   }
 
   /** Its pairs are given by the next {@link #flush} at the latest. The array may be reused. */
   public void add(long number, float[] vector) {
     batch[waiting].reset(number, scaler.unit(vector, 0), 0);
+    System.arraycopy(vector, 0, batch[waiting].unscaled, 0, vector.length);
     search.want(waiting, 0);
     if (++waiting == BATCH) {
       flush();
