@@ -39,7 +39,8 @@ def table_of(frame: Any, positions: Sequence[int] = ()) -> Any:
     if not all(indexes[0].equals(each) for each in indexes):
         raise ValueError("the dict's series have different indexes; give pandas.DataFrame(it) to join them by index, or their to_numpy() by position")
     if type(frame).__module__.partition(".")[0] != "pandas":
-        return arrow.table({"id": frame} if isinstance(frame, (arrow.Array, arrow.ChunkedArray)) else frame)
+        table = arrow.table({"id": frame} if isinstance(frame, (arrow.Array, arrow.ChunkedArray)) else frame)
+        return table.cast(arrow.schema(map(_writable, table.schema), table.schema.metadata)) if "values=string_view" in str(table.schema.types) else table
     if frame.ndim == 1:
         frame = _as_numbers(frame).rename_axis("id").to_frame("weight") if is_by_id(frame) else require("pandas").DataFrame({"id": frame.array})
     named = [name for name in frame.index.names if name is not None and name not in frame.columns]
@@ -49,6 +50,16 @@ def table_of(frame: Any, positions: Sequence[int] = ()) -> Any:
             raise ValueError(f"the frame has no column {max(positions)}, since positions do not count its index; give the columns by name")
         table = table.select([*range(len(named), table.num_columns), *range(len(named))])
     return table.replace_schema_metadata()
+
+
+def _writable(field: Any) -> Any:
+    """Polars keeps categories as views of strings, which pyarrow cannot write to Parquet."""
+    arrow, kind = require("pyarrow"), field.type
+    if arrow.types.is_dictionary(kind) and str(kind.value_type) == "string_view":
+        return field.with_type(arrow.dictionary(kind.index_type, arrow.large_string()))
+    if arrow.types.is_list(kind) or arrow.types.is_large_list(kind):
+        return field.with_type(arrow.large_list(_writable(kind.value_field)))
+    return field.with_type(arrow.struct(map(_writable, kind))) if arrow.types.is_struct(kind) else field
 
 
 def _as_numbers(series: Any) -> Any:

@@ -18,7 +18,8 @@ from .job import Job
 from .published import PublishedTable
 
 _NAME_LISTS = ("columns", "into", "batch_by", "redirects_columns")
-_READ_BY_COLUMNS = ("input", "changes")
+# For each input, the option that chooses its columns.
+_COLUMNS_OF = {"input": "columns", "changes": "columns", "redirects": "redirects_columns", "vertices": "vertices_column"}
 
 
 class Cluster:
@@ -105,10 +106,10 @@ class Cluster:
             if isinstance(options.get(keyword), Iterable) and not isinstance(options[keyword], str):
                 options[keyword] = ",".join(map(_text, options[keyword]))
         frames = {keyword: value for keyword, value in options.items() if is_frame(value)}
-        positions = [int(each) for each in str(options.get("columns", "")).split(",") if each.isdecimal()]
+        positions = {keyword: [int(each) for each in str(options.get(option)).split(",") if each.strip().isdecimal()] for keyword, option in _COLUMNS_OF.items()}
         staging = Staging(self._staging, self._transport.is_local(), f"{self._transport.first_address()} {name}")
         try:
-            options.update((keyword, staging.write(frame, positions if keyword in _READ_BY_COLUMNS else ())) for keyword, frame in frames.items())
+            options.update((keyword, staging.write(frame, positions.get(keyword, ()))) for keyword, frame in frames.items())
             request["arguments"] = [_text(word) for word in arguments] + _command_line(options)
             given = {member: value for member, value in request.items() if value is not None}
             return Job(self._transport, name, self._submit(name, given, owns_attached), when_stopped=staging.remove)

@@ -166,6 +166,21 @@ class FrameTest(OnCluster):
         self.cluster.run("pagerank", input=links, columns=[0, 1], seeds=pandas.Series({1: 0.25}), iterations=0, publish="placed").wait()
         self.assertEqual(self.cluster.table("placed").get(1), 1)
 
+    def test_positions_of_redirects_do_not_count_a_named_index(self):
+        import pandas
+
+        moved = pandas.DataFrame({"requested": [2], "landed": [3]}, index=pandas.Index([17], name="fetch"))
+        links = pandas.DataFrame({"link": [2]}, index=pandas.Index([1], name="page"))
+        graph = self.cluster.graph("redirected").load(links, columns=["page", "link"], redirects=moved, redirects_columns=[0, 1])
+        self.assertEqual(graph.get(1)["links"], [3])
+
+    def test_categories_as_polars_keeps_them_are_read(self):
+        import pyarrow
+
+        pages = pyarrow.DictionaryArray.from_arrays(pyarrow.array([0, 1], "uint32"), pyarrow.array(["a", "b"], pyarrow.string_view()))
+        links = pyarrow.table({"src": pages, "dst": pyarrow.LargeListArray.from_arrays([0, 2, 2], pages)})
+        self.assertEqual(self.cluster.graph("categories").load(links, ids="text").get("a")["links"], ["a", "b"])
+
     def test_series_with_different_indexes_are_not_joined_by_position(self):
         import pandas
 
