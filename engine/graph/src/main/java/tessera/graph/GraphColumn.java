@@ -32,6 +32,16 @@ public record GraphColumn(int index, Graph graph, String column, String mention)
         "id|inf|old|received|round|weight|out_weight|(in|out)_degree|(vertex|edge)_count");
   }
 
+  /** For the engine: throws if columns must not be saved under these names. */
+  public static void requireUnreserved(List<String> names) {
+    for (String name : names) {
+      if (isReserved(name)) {
+        throw new BadInputException(
+            name + " has a meaning in formulas; give the column another name with --into");
+      }
+    }
+  }
+
   /**
    * Adds a column to a job's tables. If the graph lacks it, the job fails before it loads anything.
    */
@@ -87,7 +97,7 @@ public record GraphColumn(int index, Graph graph, String column, String mention)
     /** The same for the vertex that is being visited. */
     long getLong(Graph.Vertex vertex);
 
-    /** A value of any type, as the nearest double. */
+    /** A value of any type, as the nearest double. A text id gives its place among all, from 0. */
     double getDouble(int index);
 
     /** The same for the vertex that is being visited. */

@@ -13,6 +13,7 @@ import tessera.api.FileInput;
 import tessera.api.Kept;
 import tessera.api.Options;
 import tessera.api.Output;
+import tessera.core.kernel.kept.Keeper;
 import tessera.core.spi.InputRules;
 import tessera.formats.edges.EdgeOptions;
 import tessera.formats.edges.Grouping;
@@ -156,12 +157,7 @@ public record GraphInput(
           "--columns: expected source,target or source,target,weight, found \"%s\""
               .formatted(String.join(",", files.columns())));
     }
-    for (String column : kept.into()) {
-      if (GraphColumn.isReserved(column)) {
-        throw new BadInputException(
-            column + " has a meaning in formulas; give the column another name with --into");
-      }
-    }
+    GraphColumn.requireUnreserved(kept.into());
     if (!kept.into().isEmpty() && kept.source().isEmpty()) {
       throw new BadInputException(
           "--into saves a column of a kept graph, so it needs --graph NAME in place of --input");
@@ -493,6 +489,11 @@ public record GraphInput(
    * then a bad record of the input, and does not fail the job after its last round.
    */
   public GraphInput writtenTo(Output output) {
+    int values = output.columns().size() - 1;
+    if (kept.into().size() == 1 && values > 1) {
+      GraphColumn.requireUnreserved(
+          Keeper.namesOfFields(kept.into().getFirst(), output.columns(), values));
+    }
     return with(undirected, weighted, use, edgeOptions.withOutputFormat(output.limitingFormat()));
   }
 

@@ -14,6 +14,7 @@ import tessera.api.Column;
 import tessera.api.Partition;
 import tessera.api.Tables;
 import tessera.formats.expressions.Expression;
+import tessera.formats.expressions.FormulaTerms;
 import tessera.formats.expressions.Term;
 import tessera.formats.expressions.Values;
 
@@ -84,12 +85,7 @@ public final class VertexCondition {
 
   /** For the engine: tests the values at an index. */
   public static IntPredicate bind(Expression condition, Function<String, Stored> columns) {
-    Term term;
-    try {
-      term = Term.of(condition, name -> termOf(name, columns.apply(name)));
-    } catch (Expression.Mistake e) {
-      throw new BadInputException(MENTION + e.getMessage());
-    }
+    Term term = FormulaTerms.of(condition, name -> termOf(name, columns.apply(name)));
     return index -> {
       try {
         return Term.is(true, term.at(index));

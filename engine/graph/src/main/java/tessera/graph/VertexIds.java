@@ -10,8 +10,9 @@ import tessera.api.PublishedInput;
 /**
  * Converts between a graph's ids as its files spell them and the numbers that kernels work with.
  * With {@code --ids text} those numbers count up from 0, in an order that depends only on the ids.
- * They have gaps only where changes have dropped vertices from a saved graph. Made by {@link
- * Graph.View#ids}, and valid only while that kernel runs.
+ * They have gaps where changes or a condition have dropped vertices, so a result should use only
+ * their order, and otherwise {@link #hash}. Made by {@link Graph.View#ids}, and valid only while
+ * that kernel runs.
  */
 public interface VertexIds {
   /**

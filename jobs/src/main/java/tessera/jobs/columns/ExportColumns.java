@@ -30,7 +30,8 @@ public final class ExportColumns implements Job {
     options.describe("--graph", "The kept graph.");
     options.describe("--columns", "Its columns, as A,B; or id, for the ids alone.");
     GraphInput input = GraphInput.kept(options.text("--graph"), GraphInput.Use.VERTICES);
-    boolean writesAll = options.optionalText("--top").isEmpty();
+    boolean writesAll =
+        Stream.of("--top", "--where").allMatch(name -> options.optionalText(name).isEmpty());
     Graph graph =
         Graph.declare(tables, "graph", writesAll ? input.writtenTo(tables.output()) : input);
     List<String> names =

@@ -32,6 +32,9 @@ public final class LoadColumns implements Job {
   private static final int BATCH = 1 << 14;
   private static final int BYTE_ORDER_MARK_BYTES = 3;
 
+  /** The unit in which a vertex's mark counts the records that were withdrawn. */
+  private static final long WITHDRAWN = 1L << 32;
+
   /** A record. Its values are doubles, as their bits. A header has none. */
   private record Entry(byte[] id, long[] values) {}
 
@@ -44,7 +47,7 @@ public final class LoadColumns implements Job {
         List<LongTable> values,
         LongAggregate matched) {
       partition.update(matched, sign);
-      partition.of(marks).update(vertex, sign);
+      partition.of(marks).update(vertex, sign > 0 ? 1 : WITHDRAWN - 1);
       for (int column = 0; column < values.size(); column++) {
         partition.of(values.get(column)).update(vertex, sign * entry.values[column]);
       }
@@ -140,7 +143,8 @@ public final class LoadColumns implements Job {
                   .of(graph)
                   .forEachVertex(
                       vertex -> {
-                        long records = vertex.get(marks) - 1;
+                        long standing = vertex.get(marks) % WITHDRAWN - 1;
+                        long records = standing > 0 ? standing : vertex.get(marks) / WITHDRAWN;
                         if (records > 1) {
                           throw new BadInputException(
                               "%s has %d records for %s, and a column takes one"
@@ -163,7 +167,7 @@ public final class LoadColumns implements Job {
                 partition
                     .of(marks)
                     .forEach((_, count) -> partition.update(contested, count > 2 ? 1 : 0)));
-    // In a normalized graph several spellings name one page. Only its own then counts.
+    // In a normalized graph several spellings name one page. Its own then counts, if it is there.
     var withdraw =
         tables.kernel(
             "withdraw",
@@ -184,11 +188,7 @@ public final class LoadColumns implements Job {
       controller.pass(send);
       long all = controller.get(read);
       long unknown = all - controller.get(matched);
-      controller.pass(countContested);
-      if (controller.get(contested) > 0) {
-        controller.pass(withdraw);
-        unknown -= controller.get(matched);
-      }
+
       if (unknown > 0 && unknown == all) {
         throw new BadInputException(
             "none of the %d ids in %s is a vertex of the graph".formatted(unknown, files.name()));
@@ -196,7 +196,18 @@ public final class LoadColumns implements Job {
         controller.note(
             "Left out %d of %d records, whose ids are not in the graph".formatted(unknown, all));
       }
+      controller.pass(countContested);
+      long withdrawn = 0;
+      if (controller.get(contested) > 0) {
+        controller.pass(withdraw);
+        withdrawn = -controller.get(matched);
+      }
       controller.pass(write);
+      if (withdrawn > 0) {
+        controller.note(
+            "Left out %d of %d records, whose pages have a record in their normal spelling"
+                .formatted(withdrawn, all));
+      }
     };
   }
 

@@ -17,7 +17,8 @@ import tessera.graph.VertexIds;
 
 /**
  * Takes random walks from every vertex, as DeepWalk does. A walker is a message, and ends early at
- * a vertex without edges. Each of its choices is a hash, so every run takes the same walks.
+ * a vertex without edges. Each of its choices is a hash of its start's id as it came in, so every
+ * run on the same graph takes the same walks.
  */
 public final class RandomWalks implements Job {
   @Override
@@ -33,8 +34,8 @@ public final class RandomWalks implements Job {
     long length = options.integer("--length", 1, 10_000, 10);
     long seed = Partitioner.mix(options.integer("--seed", 0, Long.MAX_VALUE, 0) + 1);
 
-    // To the vertex that it has reached: a walker's start, and its number there.
-    Mailbox walkers = tables.mailbox("walkers", links.ranges(), 2);
+    // To the vertex that it has reached: a walker's start, its number there, and the start's hash.
+    Mailbox walkers = tables.mailbox("walkers", links.ranges(), 3);
     // To a walk's start: its number, a step, and the vertex that this reached.
     Mailbox trails = tables.mailbox("trails", links.ranges(), 3, Lifetime.JOB);
 
@@ -44,8 +45,10 @@ public final class RandomWalks implements Job {
             partition -> {
               Graph.View own = partition.of(links);
               for (int index = 0; index < own.size(); index++) {
+                long first = own.idAt(index);
+                long hash = own.ids().hash(first);
                 for (long walk = 0; walk < walks; walk++) {
-                  partition.of(walkers).send(own.idAt(index), own.idAt(index), walk);
+                  partition.of(walkers).send(first, new long[] {first, walk, hash});
                 }
               }
             });
@@ -61,12 +64,13 @@ public final class RandomWalks implements Job {
                 while (here.nextMessage()) {
                   long first = here.get(0);
                   long walk = here.get(1);
+                  long hash = here.get(2);
                   partition.of(trails).send(first, new long[] {walk, step, here.key()});
                   if (degree > 0) {
                     long random =
-                        Partitioner.mix(Partitioner.mix(seed + first) + (walk << 16) + step);
+                        Partitioner.mix(Partitioner.mix(seed + hash) + (walk << 16) + step);
                     long next = own.targetAt(index, Math.unsignedMultiplyHigh(random, degree));
-                    partition.of(walkers).send(next, first, walk);
+                    partition.of(walkers).send(next, new long[] {first, walk, hash});
                   }
                 }
               }

@@ -14,14 +14,21 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import tessera.api.Job;
 import tessera.core.shuffle.ShuffleSettings;
+import tessera.graph.formula.Iterate;
 import tessera.graph.saved.Import;
 import tessera.jobs.bfs.BreadthFirstSearch;
+import tessera.jobs.cdlp.LabelPropagation;
 import tessera.jobs.columns.ExportColumns;
 import tessera.jobs.columns.LoadColumns;
 import tessera.jobs.components.Components;
+import tessera.jobs.harmonic.HarmonicCentrality;
 import tessera.jobs.inlinks.Inlinks;
+import tessera.jobs.kcore.KCore;
+import tessera.jobs.lcc.ClusteringCoefficient;
+import tessera.jobs.leiden.Leiden;
 import tessera.jobs.pagerank.PageRank;
 import tessera.jobs.paths.Paths;
+import tessera.jobs.walks.RandomWalks;
 import tessera.protocol.JobSpec;
 import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
@@ -38,23 +45,22 @@ import tessera.testkit.world.World;
 /** A simulated cluster, and what tests of kept graphs do with it. */
 final class KeptGraphs implements AutoCloseable {
   private static final Map<String, Supplier<Job>> JOBS =
-      Map.of(
-          "import",
-          Import::new,
-          "pagerank",
-          PageRank::new,
-          "components",
-          Components::new,
-          "paths",
-          Paths::new,
-          "bfs",
-          BreadthFirstSearch::new,
-          "inlinks",
-          Inlinks::new,
-          "export",
-          ExportColumns::new,
-          "load",
-          LoadColumns::new);
+      Map.ofEntries(
+          Map.entry("import", Import::new),
+          Map.entry("pagerank", PageRank::new),
+          Map.entry("components", Components::new),
+          Map.entry("paths", Paths::new),
+          Map.entry("bfs", BreadthFirstSearch::new),
+          Map.entry("inlinks", Inlinks::new),
+          Map.entry("export", ExportColumns::new),
+          Map.entry("load", LoadColumns::new),
+          Map.entry("iterate", Iterate::new),
+          Map.entry("leiden", Leiden::new),
+          Map.entry("walks", RandomWalks::new),
+          Map.entry("harmonic", HarmonicCentrality::new),
+          Map.entry("cdlp", LabelPropagation::new),
+          Map.entry("kcore", KCore::new),
+          Map.entry("lcc", ClusteringCoefficient::new));
 
   final World world;
   final Cluster cluster;
@@ -179,7 +185,10 @@ final class KeptGraphs implements AutoCloseable {
                 new String(bytes, StandardCharsets.UTF_8)
                     .lines()
                     .map(line -> line.split(" ", 2))
-                    .forEach(line -> assertThat(lines.put(line[0], line[1])).isNull());
+                    .forEach(
+                        line ->
+                            assertThat(lines.put(line[0], line.length > 1 ? line[1] : ""))
+                                .isNull());
               }
             });
     assertThat(lines).isNotEmpty();

@@ -237,6 +237,17 @@ class KeptGraphsTest {
     assertThat(failureOf("pagerank --graph web --output p")).startsWith("kept:web: expected");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"export --columns n", "pagerank"})
+  void idThatAnOutputCannotHoldIsNotRefusedOnceAConditionLeavesItOut(String job) {
+    graphs.write("links.csv", "a,\"b\nc\"\n");
+    graphs.run("import --input links.csv --no-header --ids text --keep web");
+    graphs.run("iterate --graph web --state n=out_degree --into n");
+
+    assertThat(graphs.outputOf(job + " --graph web --where n>0")).containsOnlyKeys("a");
+    assertThat(failureOf(job + " --graph web --where n<2 --output o")).contains("line break");
+  }
+
   @Test
   void failedImportIsNotResumedOverALaterOne() {
     graphs.write("bad", "1 x\n");
@@ -354,6 +365,28 @@ class KeptGraphsTest {
 
     assertThat(outdated(second)).contains("the graph web has been replaced");
     assertThat(outdated(change)).isEmpty();
+  }
+
+  @Test
+  void attachingNoticesAColumnThatChoseThePagesOfAGraphOfHosts() {
+    keep(true);
+    graphs.run("pagerank --graph web --into pr");
+    graphs.run("pagerank --graph web --into other");
+    Submission hosts = graphs.run("import --graph web --where pr>0 --by host --keep hosts");
+
+    graphs.run("pagerank --graph web --into other");
+    assertThat(outdated(hosts)).isEmpty();
+    graphs.run("pagerank --graph web --into pr");
+    assertThat(outdated(hosts)).contains("the column pr of the graph web has been replaced");
+  }
+
+  @Test
+  void columnOfAFieldCannotGetANameThatFormulasReserve() {
+    keep(false);
+
+    assertThat(failureOf("iterate --graph web --state degree=70 --state score=1 --into out"))
+        .contains("out_degree has a meaning in formulas");
+    assertThat(graphs.columns()).isEmpty();
   }
 
   @Test
@@ -477,6 +510,30 @@ class KeptGraphsTest {
     graphs.run("load --graph web --input spam --columns id,spam");
 
     assertThat(graphs.export("spam").values()).containsExactly("1.0", "2.0", "0.0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"http://a.example", "HTTP://A.example/"})
+  void pageWithTwoRecordsAndNoneInItsNormalSpellingIsRefused(String other) {
+    keepNormalized("--keep web");
+    graphs.write("spam", "http://b.example/ 2\nhttp://a.example 1\n" + other + " 1\n");
+
+    assertThat(failureOf("load --graph web --input spam --columns id,spam"))
+        .contains("has 2 records for http://a.example/");
+  }
+
+  @Test
+  void graphOfHostsTakesAnySpellingOfAHostThatItLacks() {
+    graphs.write("log", "http://a.com/1 http://b.com/1\n");
+    graphs.write("odd", "b.com C.com\n");
+    graphs.write("seeds", "A.com.\nC.com\n");
+    graphs.run("import --input log --by host --keep web");
+    graphs.run("import --graph web --changes odd");
+
+    assertThat(graphs.outputOf("pagerank --graph web --seeds seeds --iterations 0"))
+        .containsEntry("a.com", "0.5")
+        .containsEntry("C.com", "0.5");
+    assertThat(graphs.outputOf("bfs --graph web --source B.COM")).containsEntry("C.com", "1");
   }
 
   @Test

@@ -192,6 +192,37 @@ class VertexConditionsTest {
   }
 
   @Test
+  void conditionIsTrueWhereTheSameFormulaIs() {
+    try (Crawl crawl = new Crawl(0, Ids.DENSE)) {
+      KeptGraphs graphs = crawl.graphs;
+      graphs.run("pagerank" + CLEAN + " --into p");
+      for (String words :
+          List.of(
+              "p IS NULL",
+              "p IS NOT NULL",
+              "coalesce(p, 1) = 1",
+              "least(p, 0.001) >= 0.001",
+              "greatest(p, 2) = 2",
+              "NOT p > 0",
+              "p <> 7",
+              "spam / floor(spam * 2) > 9",
+              "spam % floor(spam * 2) IS NULL",
+              "sqrt(spam - 0.5) IS NULL",
+              "NOT CASE WHEN spam > 0.5 THEN 1 END > 0",
+              "p NOT IN (1, NULL)")) {
+        String condition = words.replace(' ', '\t');
+        Map<String, String> truths = graphs.outputOf("iterate --graph web --state t=" + condition);
+        truths.values().removeIf("0.0"::equals);
+
+        assertThat(
+                graphs.outputOf("export --graph web --columns spam --where " + condition).keySet())
+            .as(words)
+            .isEqualTo(truths.keySet());
+      }
+    }
+  }
+
+  @Test
   void mistakesAreRefused() {
     try (Crawl crawl = new Crawl(0, Ids.URLS)) {
       KeptGraphs graphs = crawl.graphs;

@@ -21,6 +21,7 @@ import tessera.core.kernel.kept.Keeper;
 import tessera.core.kernel.view.KernelRun;
 import tessera.core.step.TaskThread;
 import tessera.core.table.dense.DenseKeys;
+import tessera.graph.GraphColumn;
 import tessera.graph.VertexIds;
 import tessera.graph.ids.VertexLines;
 import tessera.protocol.rows.TypedLines;
@@ -210,7 +211,13 @@ final class ColumnKeeper implements Keeper {
             "it names %d columns, and this job writes %d values for a vertex"
                 .formatted(given.size(), Math.max(0, values)));
       }
-      return Keeper.namesOfFields(given.getFirst(), declared, values);
+      List<String> names = Keeper.namesOfFields(given.getFirst(), declared, values);
+      try {
+        GraphColumn.requireUnreserved(names);
+      } catch (BadInputException e) {
+        throw run.fail(e);
+      }
+      return names;
     }
 
     @Override

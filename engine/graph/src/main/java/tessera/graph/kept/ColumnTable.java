@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
 import tessera.api.Column;
@@ -57,26 +58,46 @@ public final class ColumnTable implements KernelInput {
   public Views attach(OwnedTables tables, Placement placement, int worker) {
     KeptGraphTable.Attached graph = Objects.requireNonNull(table).attached();
     Column.Type type = ColumnParts.typeOf(graph.source().piece(column.column()).type());
-    Map<Integer, long[]> byPartition = new ConcurrentHashMap<>();
+    Map<Integer, long[]> values = new ConcurrentHashMap<>();
+    Map<Integer, long[]> positions = new ConcurrentHashMap<>();
     bytes.set(0);
     return run -> {
-      // Reading waits, so it must not hold the map's lock.
-      long[] values = byPartition.get(run.partition());
-      if (values == null) {
-        values = read(graph, run);
-        byPartition.put(run.partition(), values);
-        bytes.addAndGet((long) Long.BYTES * values.length);
-      }
-      return new View(column, type, values, graph.view(run).ids());
+      VertexIds ids = graph.view(run).ids();
+      long[] own =
+          once(
+              values,
+              run,
+              () -> ColumnParts.read(graph, column.column(), run.partition(), run.thread()));
+      // The gaps among the saved numbers of names depend on the pages that the graph once had.
+      boolean hasGaps =
+          type == Column.Type.ID
+              && graph.source().hasNames()
+              && !ids.areNamedNumbers()
+              && graph.renumbering.isEmpty();
+      Read read = () -> graph.source().order.positionsOf(own);
+      return new View(
+          column, type, own, hasGaps ? () -> once(positions, run, read) : () -> own, ids);
     };
   }
 
-  private long[] read(KeptGraphTable.Attached graph, KernelRun run) {
-    try {
-      return ColumnParts.read(graph, column.column(), run.partition(), run.thread());
-    } catch (IOException | UncheckedIOException e) {
-      throw run.failInput(new Failure.At("reading the column " + column.column(), e));
+  @FunctionalInterface
+  private interface Read {
+    long[] values() throws IOException;
+  }
+
+  private long[] once(Map<Integer, long[]> byPartition, KernelRun run, Read read) {
+    // Reading waits, so it must not hold the map's lock.
+    long[] values = byPartition.get(run.partition());
+    if (values == null) {
+      try {
+        values = read.values();
+      } catch (IOException | UncheckedIOException e) {
+        throw run.failInput(new Failure.At("reading the column " + column.column(), e));
+      }
+      byPartition.put(run.partition(), values);
+      bytes.addAndGet((long) Long.BYTES * values.length);
     }
+    return values;
   }
 
   @Override
@@ -89,7 +110,9 @@ public final class ColumnTable implements KernelInput {
     return column.name();
   }
 
-  private record View(GraphColumn column, Column.Type type, long[] values, VertexIds ids)
+  /** The numbers are what {@link #getDouble} gives for the values. */
+  private record View(
+      GraphColumn column, Column.Type type, long[] values, Supplier<long[]> numbers, VertexIds ids)
       implements GraphColumn.View {
     @Override
     public long getLong(int index) {
@@ -107,10 +130,10 @@ public final class ColumnTable implements KernelInput {
 
     @Override
     public double getDouble(int index) {
-      long bits = values[index];
       if (type == Column.Type.DOUBLE) {
-        return Double.longBitsToDouble(bits);
+        return Double.longBitsToDouble(values[index]);
       }
+      long bits = numbers.get()[index];
       boolean unsigned =
           bits < 0 && (type == Column.Type.UINT64 || (type == Column.Type.ID && !ids.areSigned()));
       return unsigned ? 2.0 * ((bits >>> 1) | (bits & 1)) : (double) bits;

@@ -8,7 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import tessera.core.spi.FileStore;
-import tessera.formats.expressions.Expression;
+import tessera.graph.GraphInput;
 import tessera.graph.load.Subgraph;
 import tessera.graph.saved.PartFiles;
 import tessera.internal.volume.Mounts;
@@ -24,9 +24,9 @@ final class KeptFiles extends PartFiles implements Subgraph.Store {
   private final FileStore others;
   private volatile @Nullable KeptGraph graph;
 
-  KeptFiles(String directory, FileStore others, Optional<Expression> condition) {
-    super(directory);
-    selection = condition.map(each -> new VertexSelection(each, this::shown));
+  KeptFiles(GraphInput input, FileStore others) {
+    super(input.location());
+    selection = input.vertexCondition().map(each -> new VertexSelection(each, this, input));
     this.others = others;
   }
 

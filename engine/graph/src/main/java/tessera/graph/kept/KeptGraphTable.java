@@ -76,7 +76,7 @@ public final class KeptGraphTable implements KernelInput {
       FileStore store,
       BiFunction<GraphInput, FileStore, AnyIdGraphTable> tableOf) {
     input = whole.withoutVertexCondition();
-    files = new KeptFiles(input.location(), store, whole.vertexCondition());
+    files = new KeptFiles(whole, store);
     table = tableOf.apply(input, input.keptName().isPresent() ? files : store);
     results = new LoadResults(table);
     built = new BuiltForm(input, results);
@@ -92,7 +92,9 @@ public final class KeptGraphTable implements KernelInput {
   public Loaded load(Steps steps, Optional<Loaded> recorded) throws IOException {
     Optional<KeptInput> source = input.keptName().map(steps::openKept);
     source.ifPresent(kept -> files.show(new KeptGraph(kept, KeptGraph.Source.NONE)));
-    source.ifPresent(_ -> files.shown().requireWritable(input));
+    source
+        .filter(_ -> files.selection.isEmpty())
+        .ifPresent(_ -> files.shown().requireWritable(input));
     Optional<Recorded> first = recorded.map(each -> Wire.decode(Recorded.class, each.layout()));
     Reuse possible =
         source.isEmpty()

@@ -127,6 +127,20 @@ final class VertexOrder {
         });
   }
 
+  long[] positionsOf(long[] values) throws IOException {
+    long[] found = new long[values.length];
+    forEachBlock(
+        values,
+        firstIds,
+        (block, ids, index) ->
+            found[index] =
+                block.position
+                    + (ids.length == 0
+                        ? values[index] - block.block.first
+                        : Bits.firstAbove(ids, 0, ids.length, values[index]) - 1));
+    return found;
+  }
+
   /** Which of these ids are no vertex. */
   BitSet missing(long[] values) throws IOException {
     BitSet missing = new BitSet();

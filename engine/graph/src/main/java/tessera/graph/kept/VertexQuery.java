@@ -163,7 +163,7 @@ public final class VertexQuery {
   }
 
   private Optional<Vertex> find(String text, int mostLinks) throws IOException {
-    OptionalLong found = names.areIds() ? numberOf(names.keyOf(text)) : parse(text);
+    OptionalLong found = names.areIds() ? numberOf(text) : parse(text);
     OptionalLong position = found.isPresent() ? positionOf(found.getAsLong()) : found;
     if (position.isEmpty()) {
       return Optional.empty();
@@ -203,6 +203,14 @@ public final class VertexQuery {
           "the ids of this graph are whole numbers, and \"%s\" is not".formatted(id));
     }
     return KeyList.parse(idType, id);
+  }
+
+  private OptionalLong numberOf(String name) throws IOException {
+    OptionalLong found = OptionalLong.empty();
+    for (byte[] key : names.keysOf(name)) {
+      found = found.isPresent() ? found : numberOf(key);
+    }
+    return found;
   }
 
   private OptionalLong numberOf(byte[] key) throws IOException {

@@ -4,26 +4,25 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
-import tessera.core.stage.Block;
 import tessera.core.stage.Stage;
 import tessera.core.stage.StageRunner;
 import tessera.core.stage.Stages;
 import tessera.core.stage.Task;
 import tessera.formats.expressions.Expression;
+import tessera.graph.GraphInput;
 import tessera.graph.VertexCondition;
-import tessera.graph.ids.Bits;
 import tessera.graph.load.Subgraph;
 import tessera.graph.rows.RowBatch;
 import tessera.graph.rows.RowSink;
@@ -39,73 +38,58 @@ import tessera.protocol.Wire;
  * filter   the tasks that read the saved rows drop all others
  * </pre>
  *
- * The job has pinned the graph and its columns, so every epoch selects the same.
+ * A vertex may have no row, so a selected target of a row that is dropped gets an empty one. In a
+ * graph that is saved, a row keeps its page for good. So such a job first finds the {@link
+ * UnlinkedVertices}, and only those get one.
+ *
+ * <p>The job has pinned the graph and its columns, so every epoch selects the same.
  */
 final class VertexSelection implements Subgraph {
   private static final String SELECT = "selecting vertices";
   private static final String GATHER = "gathering the selected vertices";
+  private static final String GATHER_UNLINKED = "gathering the unlinked vertices";
   private static final int VERTICES_PER_BATCH = 1 << 15;
-
-  /**
-   * The selected vertices of one block.
-   *
-   * @param words a bit for each id from the first on; or else the ids, if that takes less room
-   */
-  private record Selected(int block, long first, boolean isBitmap, long[] words) {
-    static Selected of(int block, long first, long[] ids) {
-      long span = ids.length == 0 ? 0 : ids[ids.length - 1] - first;
-      if (Long.compareUnsigned(span, (long) Long.SIZE * ids.length) >= 0) {
-        return new Selected(block, first, false, ids);
-      }
-      BitSet bits = new BitSet();
-      Arrays.stream(ids).forEach(id -> bits.set((int) (id - first)));
-      return new Selected(block, first, true, bits.toLongArray());
-    }
-
-    boolean has(long id) {
-      if (isBitmap) {
-        long word = (id - first) >>> 6;
-        return word < words.length && (words[(int) word] >>> (id - first) & 1) != 0;
-      }
-      int above = Bits.firstAbove(words, 0, words.length, id);
-      return above > 0 && words[above - 1] == id;
-    }
-  }
-
-  private record Gathered(long[] firstIds, Selected[] blocks) {
-    boolean has(long id) {
-      return blocks[Bits.firstAbove(firstIds, 0, firstIds.length, id) - 1].has(id);
-    }
-  }
 
   private final Expression condition;
   private final Supplier<KeptGraph> graph;
-  private volatile @Nullable Gathered gathered;
+  private final Optional<UnlinkedVertices> unlinked;
 
-  VertexSelection(Expression condition, Supplier<KeptGraph> graph) {
+  /** By the stage that has gathered them. */
+  private final Map<String, VertexSet> gathered = new ConcurrentHashMap<>();
+
+  VertexSelection(Expression condition, KeptFiles files, GraphInput input) {
     this.condition = condition;
-    this.graph = graph;
+    graph = files::shown;
+    unlinked =
+        Optional.of(new UnlinkedVertices(input.files(), files, () -> gathered(GATHER)))
+            .filter(_ -> input.use() == GraphInput.Use.SAVE);
   }
 
   /** On a worker. */
   void define(StageRunner runner) {
     runner.define(SELECT, (_, _) -> this::select);
-    runner.define(GATHER, (_, _) -> this::gather);
+    runner.define(GATHER, (_, _) -> task -> gather(GATHER, task));
+    runner.define(GATHER_UNLINKED, (_, _) -> task -> gather(GATHER_UNLINKED, task));
+    unlinked.ifPresent(each -> each.define(runner));
   }
 
   long bytes() {
-    Gathered all = gathered;
-    return all == null
-        ? 0
-        : Arrays.stream(all.blocks).mapToLong(each -> (long) Long.BYTES * each.words.length).sum();
+    return gathered.values().stream().mapToLong(VertexSet::bytes).sum();
   }
 
   @Override
   public void distribute(Stages stages) throws IOException {
     Stage select = Stage.of(SELECT, new byte[0], tasks());
     stages.decide("selected vertices", select.identity(), Long.class, () -> count(stages, select));
-    // What is gathered is a worker's state and no result, so each epoch has them make sure.
-    Stage gather = Stage.of(GATHER, new byte[0], stages.placement().workers()).reading(select);
+    distribute(stages, GATHER, select);
+    if (unlinked.isPresent()) {
+      distribute(stages, GATHER_UNLINKED, unlinked.get().stage(stages, select));
+    }
+  }
+
+  /** What is gathered is a worker's state and no result, so each epoch has them make sure. */
+  private static void distribute(Stages stages, String kind, Stage pieces) throws IOException {
+    Stage gather = Stage.of(kind, new byte[0], stages.placement().workers()).reading(pieces);
     stages.drop(gather);
     stages.place(gather, worker -> worker);
   }
@@ -154,38 +138,39 @@ final class VertexSelection implements Subgraph {
           VertexCondition.bind(condition, name -> Objects.requireNonNull(values.get(name)));
       long[] chosen =
           IntStream.range(0, ids.length).filter(holds).mapToLong(index -> ids[index]).toArray();
-      byte[] result = Wire.encode(Selected.class, Selected.of(at, ids[0], chosen));
-      task.output().add(0, result, 0, result.length);
+      VertexSet.Piece.of(at, ids[0], chosen).addTo(task);
       count += chosen.length;
     }
     return Wire.encode(Long.class, count);
   }
 
-  private byte[] gather(Task task) {
-    if (gathered == null) {
-      Selected[] blocks = new Selected[graph.get().order.blocks.size()];
-      for (Block block : task.read(0, 0)) {
-        task.thread().checkAborted();
-        Selected some = Wire.decode(Selected.class, block.bytes().read(new byte[0]));
-        blocks[some.block] = some;
-      }
-      gathered = new Gathered(Arrays.stream(blocks).mapToLong(Selected::first).toArray(), blocks);
+  private byte[] gather(String kind, Task task) {
+    if (!gathered.containsKey(kind)) {
+      gathered.put(kind, VertexSet.of(VertexSet.Piece.readBy(task)));
     }
     return new byte[0];
   }
 
-  @Override
-  public RowSink filter(RowSink output) {
-    return new Filter(id -> Objects.requireNonNull(gathered).has(id), output);
+  private VertexSet gathered(String kind) {
+    return Objects.requireNonNull(gathered.get(kind));
   }
 
-  /** A vertex may have no row, so the selected targets of a row that is dropped each get one. */
+  @Override
+  public RowSink filter(RowSink output) {
+    return new Filter(
+        gathered(GATHER)::has,
+        gathered(unlinked.isPresent() ? GATHER_UNLINKED : GATHER)::has,
+        output);
+  }
+
   private static final class Filter implements RowSink {
     private final LongPredicate isSelected;
+    private final LongPredicate needsRow;
     private final RowSink output;
     private @Nullable RowBatch targets;
 
-    Filter(LongPredicate isSelected, RowSink output) {
+    Filter(LongPredicate isSelected, LongPredicate needsRow, RowSink output) {
+      this.needsRow = needsRow;
       this.isSelected = isSelected;
       this.output = output;
     }
@@ -200,7 +185,7 @@ final class VertexSelection implements Subgraph {
       for (int row = 0, edge = 0; row < rows.rows; row++) {
         boolean stays = isSelected.test(rows.sources[row]);
         for (int end = rows.starts[row + 1]; edge < end; edge++) {
-          if (!isSelected.test(rows.targets[edge])) {
+          if (!(stays ? isSelected : needsRow).test(rows.targets[edge])) {
             continue;
           } else if (!stays) {
             withoutRows.addVertex(rows.targets[edge]);

@@ -25,8 +25,8 @@ import tessera.graph.Graph;
  * </ol>
  *
  * <p>It ends when no vertex joins another. The result is the vertices of that last level, so every
- * community is connected. Vertices take {@link Turn}s by a hash of their ids, and weights are whole
- * numbers, so the result does not depend on the partitions.
+ * community is connected. Vertices take {@link Turn}s by a hash of their ids as they came in, and
+ * weights are whole numbers, so the result does not depend on the partitions.
  */
 public final class Communities {
   /** What to declare the graph with, for the default settings. */
@@ -230,6 +230,7 @@ public final class Communities {
 
   /** Returns whether any vertex joined another. */
   private boolean join(Controller controller, Level level, Objective objective, long salt) {
+    controller.pass(level.shareHashes);
     long joined = 0;
     long blocked = 1;
     for (int sweep = 0; sweep < MAX_JOINING_SWEEPS && blocked > joined; sweep++) {

@@ -34,6 +34,7 @@ final class Level {
   final Kernel<Double> start;
 
   final Kernel<Turn> move;
+  final Kernel<Codec.Nothing> shareHashes;
   final Kernel<Turn> join;
   final Kernel<Retiring> retire;
   final Kernel<Objective> contract;
@@ -47,7 +48,8 @@ final class Level {
 
   /**
    * How much weight each vertex's neighbours may move before it must look again. When the moves are
-   * over it holds the {@linkplain #nominate nominations}, since a table takes 30 bytes a vertex.
+   * over it holds the vertices' {@linkplain #shareHashes hashes}, and then the {@linkplain
+   * #nominate nominations}, since a table takes 30 bytes a vertex.
    */
   private final LongTable slack;
 
@@ -63,9 +65,13 @@ final class Level {
     slack = tables.longs(name + "-slack", graph.vertices(), Merge.sum());
     volumes = tables.derived(name + "-volumes", _ -> new Volumes());
     schedules =
-        tables.derived(name + "-schedule", partition -> new Schedule(partition.of(graph).size()));
+        tables.derived(
+            name + "-schedule",
+            partition ->
+                new Schedule(partition.of(graph), partition.of(hierarchy.original()).ids()));
     start = tables.kernel(name + "-start", Codec.DOUBLE, this::start);
     move = tables.kernel(name + "-move", Codec.ofRecord(Turn.class), this::move);
+    shareHashes = tables.kernel(name + "-share-hashes", this::shareHashes);
     join = tables.kernel(name + "-join", Codec.ofRecord(Turn.class), this::join);
     retire = tables.kernel(name + "-retire", Codec.ofRecord(Retiring.class), this::retire);
     contract = tables.kernel(name + "-contract", Codec.ofRecord(Objective.class), this::contract);
@@ -154,6 +160,15 @@ final class Level {
     }
   }
 
+  /** Lets a vertex that joins find out its neighbours' turns. */
+  private void shareHashes(Partition partition) {
+    Schedule schedule = partition.get(schedules);
+    Graph.View own = partition.of(graph);
+    for (int index = 0; index < own.size() && !schedule.hashesAreIds; index++) {
+      partition.of(slack).put(own.idAt(index), schedule.hashes[index]);
+    }
+  }
+
   private void join(Partition partition, Turn turn) {
     Schedule schedule = partition.get(schedules);
     long[] all = volumesOf(partition, turn.objective().scale()).all;
@@ -172,10 +187,15 @@ final class Level {
     rows.keepWithin(
         communities.fetch(partition, rows.ids).await(),
         communities.fetch(partition, rows.targets).await());
-    long[] ofTargets = groups.fetch(partition, rows.targets).await();
+    PendingRead<long[]> pending = groups.fetch(partition, rows.targets);
+    long[] hashes =
+        partition.get(schedules).hashesAreIds
+            ? rows.targets
+            : partition.of(slack).fetch(rows.targets).await();
+    long[] ofTargets = pending.await();
     boolean[] blocked = new boolean[rows.ids.length];
     for (int row = 0; row < blocked.length; row++) {
-      blocked[row] = ignoreRivals(turn, rows, row, ofTargets);
+      blocked[row] = ignoreRivals(turn, rows, row, ofTargets, hashes);
     }
     Choices choices =
         new Choices(
@@ -198,10 +218,11 @@ final class Level {
    * A neighbour with the same turn may be leaving its own group, which would then not be connected.
    * Returns whether the vertex has one.
    */
-  private static boolean ignoreRivals(Turn turn, Rows rows, int row, long[] ofTargets) {
+  private static boolean ignoreRivals(
+      Turn turn, Rows rows, int row, long[] ofTargets, long[] hashes) {
     boolean found = false;
     for (int edge = rows.starts[row]; edge < rows.starts[row + 1]; edge++) {
-      if (turn.isOf(rows.targets[edge]) && ofTargets[edge] == rows.targets[edge]) {
+      if (turn.numberOf(hashes[edge]) == turn.number() && ofTargets[edge] == rows.targets[edge]) {
         ofTargets[edge] = rows.ids[row];
         rows.units[edge] = 0;
         found = true;

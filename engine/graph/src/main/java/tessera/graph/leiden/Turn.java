@@ -13,11 +13,8 @@ record Turn(Objective objective, long salt, int sweep, int number, boolean prune
   private static final int BITS = 3;
   static final int PER_SWEEP = 1 << BITS;
 
-  boolean isOf(long vertex) {
-    return numberOf(vertex) == number;
-  }
-
-  int numberOf(long vertex) {
-    return (int) (Partitioner.mix(vertex + salt) >>> (BITS * sweep)) & (PER_SWEEP - 1);
+  /** For the vertex that has this {@link tessera.graph.VertexIds#hash}. */
+  int numberOf(long hash) {
+    return (int) (Partitioner.mix(hash + salt) >>> (BITS * sweep)) & (PER_SWEEP - 1);
   }
 }

@@ -2,10 +2,12 @@ package tessera.graph.names;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import tessera.api.ByteSlice;
 import tessera.formats.urls.NormalUrls;
 import tessera.graph.input.NameForm;
@@ -32,15 +34,17 @@ public final class NamePages {
     return names.blocks().getFirst().firstKey();
   }
 
-  /** The key of a name as a user spells it. */
-  public byte[] keyOf(String name) {
+  /** The keys to try in turn for a name as a user spells it. */
+  public List<byte[]> keysOf(String name) {
     byte[] text = Wtf8.encode(name);
     ByteSlice spelt = new ByteSlice().set(text, 0, text.length);
     if (names.form() == NameForm.NORMAL) {
       NormalUrls.normalize(spelt);
     }
     byte[] own = Arrays.copyOfRange(spelt.array(), spelt.offset(), spelt.offset() + spelt.length());
-    return new SortKeys().toKey(ByteString.of(own)).toArray();
+    return Stream.concat(Stream.of(own), names.form().otherSpellingOf(own).stream())
+        .map(each -> new SortKeys().toKey(ByteString.of(each)).toArray())
+        .toList();
   }
 
   public static OptionalLong numberOf(byte[] key, Page page, byte[] content) {

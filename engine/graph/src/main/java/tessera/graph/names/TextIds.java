@@ -82,9 +82,7 @@ public final class TextIds implements VertexIds, Import.Names {
   public OptionalLong parse(String id) {
     run.checkRunning();
     if (!dictionary.layout.numbered()) {
-      byte[] text = Wtf8.encode(id);
-      long vertex = dictionary.idsOf(List.of(keyOf(listed.name(text, 0, text.length))))[0];
-      return vertex == DictionaryServer.ABSENT ? OptionalLong.empty() : OptionalLong.of(vertex);
+      return parseAll(List.of(Wtf8.encode(id))).getFirst();
     }
     // A list of vertices is in the order of their numbers, so a name is sought among this
     // partition's.
@@ -106,12 +104,17 @@ public final class TextIds implements VertexIds, Import.Names {
           .map(id -> KeyList.parse(Row.Type.UINT64, new String(id, StandardCharsets.UTF_8)))
           .toList();
     }
-    List<byte[]> keys = ids.stream().map(id -> keyOf(listed.name(id, 0, id.length))).toList();
-    return LongStream.of(dictionary.idsOf(keys))
-        .mapToObj(
-            vertex ->
-                vertex == DictionaryServer.ABSENT ? OptionalLong.empty() : OptionalLong.of(vertex))
-        .toList();
+    List<OptionalLong> found = new ArrayList<>();
+    ValueBatch batch =
+        new ValueBatch(
+            (vertex, _, _) ->
+                found.add(
+                    vertex == DictionaryServer.ABSENT
+                        ? OptionalLong.empty()
+                        : OptionalLong.of(vertex)));
+    ids.forEach(id -> batch.add(listed.name(id, 0, id.length), 0, 0));
+    batch.flush();
+    return found;
   }
 
   @Override
@@ -151,7 +154,7 @@ public final class TextIds implements VertexIds, Import.Names {
                 }
                 byte[] name =
                     listed.name(records.bytes(), records.sourceStarts[i], records.sourceEnds[i]);
-                batch.add(keyOf(name), KeyHash.of(name, 0, name.length) >>> 11, records.weights[i]);
+                batch.add(name, KeyHash.of(name, 0, name.length) >>> 11, records.weights[i]);
               }
             });
     batch.flush();
@@ -161,7 +164,7 @@ public final class TextIds implements VertexIds, Import.Names {
   @Override
   public void forEachValue(PublishedInput.View table, DoubleTable.Visitor visitor) {
     ValueBatch batch = new ValueBatch((id, _, value) -> visitor.visit(id, value));
-    table.forEach(row -> batch.add(keyOf(row.getBytes(0)), 0, row.getDouble(1)));
+    table.forEach(row -> batch.add(row.getBytes(0), 0, row.getDouble(1)));
     batch.flush();
   }
 
@@ -201,8 +204,8 @@ public final class TextIds implements VertexIds, Import.Names {
     private final List<Double> values = new ArrayList<>();
     private int keyBytes;
 
-    /** By the place of a key that has spaces around it, the key without them. */
-    private final Map<Integer, byte[]> trimmed = new TreeMap<>();
+    /** By the place of a key, the one to try if the graph lacks it. */
+    private final Map<Integer, byte[]> respelt = new TreeMap<>();
 
     ValueBatch(VertexValues.WeightedVisitor visitor) {
       if (dictionary.layout.numbered()) {
@@ -223,11 +226,17 @@ public final class TextIds implements VertexIds, Import.Names {
         to--;
       }
       if (from < to && to - from < end - start) {
-        trimmed.put(keys.size(), sortKeys.toKey(text, from, to).toArray());
+        respelt.put(keys.size(), sortKeys.toKey(text, from, to).toArray());
       }
     }
 
-    void add(byte[] key, long hash, double value) {
+    void add(byte[] name, long hash, double value) {
+      dictionary
+          .layout
+          .form()
+          .otherSpellingOf(name)
+          .ifPresent(host -> respelt.putIfAbsent(keys.size(), keyOf(host)));
+      byte[] key = keyOf(name);
       hashes.add(hash);
       keys.add(key);
       values.add(value);
@@ -239,13 +248,13 @@ public final class TextIds implements VertexIds, Import.Names {
 
     void flush() {
       long[] ids = dictionary.idsOf(keys);
-      trimmed.keySet().removeIf(place -> ids[place] != DictionaryServer.ABSENT);
-      long[] others = dictionary.idsOf(List.copyOf(trimmed.values()));
+      respelt.keySet().removeIf(place -> ids[place] != DictionaryServer.ABSENT);
+      long[] others = dictionary.idsOf(List.copyOf(respelt.values()));
       int next = 0;
-      for (int place : trimmed.keySet()) {
+      for (int place : respelt.keySet()) {
         ids[place] = others[next++];
       }
-      trimmed.clear();
+      respelt.clear();
       for (int i = 0; i < ids.length; i++) {
         visitor.visit(ids[i], hashes.get(i), values.get(i));
       }

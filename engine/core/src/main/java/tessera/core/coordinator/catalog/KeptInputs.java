@@ -5,6 +5,7 @@ import static tessera.protocol.KeptInfo.BASE;
 
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -189,10 +190,12 @@ public final class KeptInputs {
     (pieces.containsKey(BASE) ? Set.of(BASE) : pieces.keySet())
         .forEach(piece -> left.put(piece, version.version()));
     if (pieces.containsKey(BASE)) {
-      // Later jobs may replace the new input's columns, or those that it did not take from its
-      // source, and its result is still there.
+      // Later jobs may replace the new input's columns, or those of its source that it neither
+      // named nor carried over, and its result is still there.
+      Set<String> read = new HashSet<>(pieces.keySet());
+      read.addAll(staged.request().kept().columns());
       unpin(job, name, _ -> true, changes);
-      source.ifPresent(from -> unpin(job, from, piece -> !pieces.containsKey(piece), changes));
+      source.ifPresent(from -> unpin(job, from, piece -> !read.contains(piece), changes));
     }
     job.pins.set(with(job.pins, name, left), changes);
     return version;
