@@ -1,6 +1,7 @@
 # The order of changes and a table's version are stated
 
 Date: 2027-01-10. Status: standing. It replaces [days in one `--changes`](input-as-it-is-meant.md#days-in-one---changes), and the last two parts of [which version of a table a job reads](pinned-tables.md).
+What adds up is now decided by [a list of what may differ](one-batch.md).
 
 ## The problem
 

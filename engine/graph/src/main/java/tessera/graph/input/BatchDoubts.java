@@ -1,13 +1,12 @@
 package tessera.graph.input;
 
+import java.math.BigInteger;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.regex.MatchResult;
-import java.util.regex.Matcher;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import tessera.graph.input.BatchPath.Day;
@@ -15,8 +14,8 @@ import tessera.graph.input.BatchPath.Source;
 
 /**
  * Finds the names in a path that may tell batches apart, though they are not its day. Files that
- * differ in one are refused until {@code --batch-by} says what is meant. Nothing is ever ordered or
- * added up on account of these patterns.
+ * differ in one are refused until {@code --batch-by} says what is meant. Those of one batch may
+ * differ only in a part's number, and within a day in the value of a mere column.
  */
 final class BatchDoubts {
   /** What is doubtful about the name at a place. */
@@ -41,28 +40,30 @@ final class BatchDoubts {
               + "(?<!\\d)\\d\\d?([-_.])\\d\\d?\\1\\d\\d(?!\\d)|"
               + MONTH_OR_WEEKDAY.pattern());
 
-  private static final Pattern TIME_OF_DAY =
-      Pattern.compile("(?i)[-_t ]?\\d+(?:[-_:.h]\\d\\d(?!\\d))*(?:\\.\\d+)?");
-
-  /** Writers number the pieces of one table after such a word. */
-  private static final Pattern PART =
+  /** What writers put into the names of one table's files, to tell them apart. */
+  private static final Pattern PART_NUMBER =
       Pattern.compile(
-          "(?i)(?<![a-z])(?:part|shard|chunk|bucket)(?![a-z]|[-_]?1\\d{9})|^data_(?=\\d{1,5}$)");
+          "(?i)(?<=(?<![a-z])(?:part|shard|chunk|bucket|split)(?:-[mr])?[-_.=]?)(?:\\d{1,5}|0\\d+)(?![-_.]\\d\\d?[-_.]\\d\\d?(?!\\d)|\\d)"
+              + "|(?<=part-(?:\\d{8}|\\d{4}-\\d\\d-\\d\\d)-)\\d{1,5}$"
+              // Spark, Iceberg and pyarrow number tasks and files beside a random id.
+              + "|(?:^\\d{5}-\\d+-)?(?:tid-\\d+|"
+              + BatchPath.RANDOM_ID
+              + ")(?:[-_]c?\\d{1,7}(?!\\d))*"
+              // Hive, BigQuery and TensorFlow pad their counts. The rest are of DuckDB, Snowflake
+              // and split.
+              + "|(?<![\\da-z]|(?<!\\d)\\d{4}[-_.]?\\d\\d[-_.]?\\d\\d.)(?:00\\d{4,}|0\\d{4}(?!\\d))(?:_\\d$)?|(?<=^data)(?:_\\d{1,3})+$|(?<=^x)(?:\\d+|[a-z]{2})$");
 
-  private static final Pattern NUMBERED_WORD = Pattern.compile("\\p{L}+\\d+");
+  /** Stands for such a number. No name has it. */
+  private static final String ANY_PART = "\1";
+
+  /** One that is not joined to a word, as that of {@code v2} is. */
+  private static final Pattern BARE_NUMBER = Pattern.compile("(?<![\\p{L}\\d])\\d+(?![\\p{L}\\d])");
 
   private BatchDoubts() {}
 
-  /**
-   * Those that must be the same in all files of one day.
-   *
-   * @param isMatched whether a pattern picked the file's own name, as it might pick batches
-   */
-  static List<Doubt> within(BatchPath file, Optional<Day> day, boolean isMatched) {
-    return file.places()
-        .mapToObj(place -> new Doubt(place, doubtAt(file, place, day, isMatched)))
-        .filter(doubt -> !doubt.text.isEmpty())
-        .toList();
+  /** Those that must be the same in all files of one day. */
+  static List<Doubt> within(BatchPath file, Optional<Day> day) {
+    return file.places().mapToObj(place -> new Doubt(place, doubtAt(file, place, day))).toList();
   }
 
   /**
@@ -115,59 +116,42 @@ final class BatchDoubts {
   }
 
   /**
-   * Files of one batch and directory whose names differ in a number that is no count of parts, as
-   * with {@code links-0104} and {@code links-0105}. A count starts at 0 or 1, or is padded to five
-   * digits.
+   * Files of one batch and directory, which have the same doubts, but are no parts. They differ in
+   * a bare number that does not count up from 0, as with {@code 01} and {@code 02}, or only in
+   * their suffixes.
    */
   static Optional<List<BatchPath>> uncountedAmong(List<BatchPath> batch) {
-    Map<List<String>, List<BatchPath>> byShape = new LinkedHashMap<>();
+    Map<List<String>, List<BatchPath>> byDirectory = new LinkedHashMap<>();
     for (BatchPath file : batch) {
-      List<String> shape = new ArrayList<>(file.names());
-      String name = shape.removeLast();
-      if (!name.contains(BatchPath.RANDOM_ID) && !PART.matcher(name).find()) {
-        shape.add(BatchOrder.shapeOf(name));
-        byShape.computeIfAbsent(shape, _ -> new ArrayList<>()).add(file);
-      }
+      List<String> directory = file.names().subList(0, file.names().size() - 1);
+      byDirectory.computeIfAbsent(directory, _ -> new ArrayList<>()).add(file);
     }
-    return byShape.values().stream().filter(alike -> !areCounted(alike)).findFirst();
+    return byDirectory.values().stream().filter(files -> !areCounted(files)).findFirst();
   }
 
-  /**
-   * Two files of one batch and directory that differ in a word with a number joined to it, as
-   * {@code links_v2} does from {@code links_v1} and {@code links}. Such a number need not count
-   * parts.
-   */
-  static Optional<List<BatchPath>> numberedAmong(List<BatchPath> batch) {
-    Map<List<String>, BatchPath> firstOfDirectory = new HashMap<>();
-    for (BatchPath file : batch) {
-      List<String> names = file.names();
-      if (!names.getLast().contains(BatchPath.RANDOM_ID)) {
-        BatchPath first =
-            firstOfDirectory.computeIfAbsent(names.subList(0, names.size() - 1), _ -> file);
-        if (!numberedWordsOf(first).equals(numberedWordsOf(file))) {
-          return Optional.of(List.of(first, file));
-        }
-      }
+  private static boolean areCounted(List<BatchPath> files) {
+    List<String> names = files.stream().map(file -> file.names().getLast()).toList();
+    if (!names.getFirst().contains(BatchPath.RANDOM_ID)
+        && Set.copyOf(names).size() < names.size()) {
+      return false;
     }
-    return Optional.empty();
-  }
-
-  private static List<String> numberedWordsOf(BatchPath file) {
-    return NUMBERED_WORD
-        .matcher(beforePart(file.names().getLast()))
-        .results()
-        .map(MatchResult::group)
-        .toList();
-  }
-
-  private static boolean areCounted(List<BatchPath> alike) {
     List<List<String>> numbers =
-        alike.stream().map(file -> BatchOrder.numbersIn(file.names().getLast())).toList();
+        names.stream().map(name -> BatchOrder.numbersIn(withoutParts(name))).toList();
     return IntStream.range(0, numbers.getFirst().size())
         .mapToObj(at -> numbers.stream().map(each -> each.get(at)).distinct().toList())
-        .filter(values -> values.size() > 1)
-        .limit(1)
-        .allMatch(values -> values.stream().anyMatch(value -> value.matches("0*[01]|00\\d{3,}")));
+        .allMatch(values -> values.size() == 1 || countUp(values));
+  }
+
+  /** Hours, too, count from 00. */
+  private static boolean countUp(List<String> numbers) {
+    BigInteger count = BigInteger.valueOf(numbers.size());
+    return !numbers.contains("00")
+        && numbers.stream()
+                .map(BigInteger::new)
+                .distinct()
+                .filter(each -> each.compareTo(count) < 0)
+                .count()
+            == numbers.size();
   }
 
   /** As {@code 01} and {@code mon=Jan} may, but not {@code region=us-east-1}. */
@@ -175,54 +159,45 @@ final class BatchDoubts {
     return name.matches("[^=]*\\d[^=]*|[^=]*=\\d.*") || MAY_BE_TIME.matcher(name).find();
   }
 
-  private static String doubtAt(BatchPath file, int place, Optional<Day> day, boolean isMatched) {
-    String name = file.names().get(place);
-    if (day.isPresent() && file.gives(day.get(), place)) {
-      return place == day.get().to() ? besideDate(day.get()) : "";
+  private static String doubtAt(BatchPath file, int place, Optional<Day> day) {
+    String name = withoutParts(file.names().get(place));
+    String key = file.keyAt(place);
+    if (key.isEmpty()) {
+      boolean mayCountParts =
+          place == file.names().size() - 1
+              && !MAY_BE_TIME.matcher(name).find()
+              && day.filter(each -> file.gives(each, place)).isEmpty();
+      return mayCountParts ? BARE_NUMBER.matcher(name).replaceAll(ANY_PART) : name;
     }
-    boolean isDirectory = place < file.names().size() - 1;
-    boolean hasDay = day.filter(each -> each.source() != Source.MONTH).isPresent();
-    boolean isLaterDate =
-        file.days().stream().anyMatch(each -> each.source() == Source.DATE && each.from() == place);
-    if (mayBeTime(file, place) || (isLaterDate && !file.keyAt(place).isEmpty())) {
-      return file.keyAt(place).isEmpty() ? beforePart(name) : name;
-    } else if (PART.matcher(name).find()) {
-      return BatchPath.DATE.matcher(name).results().map(MatchResult::group).findFirst().orElse("");
-    } else if (hasDay) {
-      return isDirectory && name.matches("\\d\\d(\\d\\d)?") ? name : "";
-    } else if (isDirectory) {
-      return file.keyAt(place).isEmpty() || hasDigit(name) ? name : "";
-    }
-    boolean belowTime = place > 0 && MAY_BE_TIME.matcher(file.names().get(place - 1)).find();
-    boolean isNumbered = name.contains(BatchPath.RANDOM_ID) || name.matches(".*\\d{3}.*");
-    return (belowTime && name.matches("\\d\\d(\\d\\d)?(\\D.*)?")) || (isMatched && !isNumbered)
-        ? name
-        : "";
+    return day.filter(
+                each ->
+                    file.gives(each, place)
+                        ? each.rest().isEmpty()
+                        : isMereColumn(file, place, each))
+            .isPresent()
+        ? key
+        : name;
   }
 
-  /** A number after a date may be an hour or a part. */
-  private static String besideDate(Day day) {
-    if (PART.matcher(day.before()).find()) {
-      return "";
-    }
-    Matcher time = TIME_OF_DAY.matcher(day.rest());
-    String others = day.before().contains("=") ? "" : day.before() + "/" + beforePart(day.rest());
-    return MAY_BE_TIME.matcher(others).find() && !time.lookingAt()
-        ? others
-        : time.lookingAt() ? time.group() : "";
+  /**
+   * As {@code tld=de} and {@code first_seen=2026-03-01} are beside a day, but not {@code try=2}.
+   */
+  private static boolean isMereColumn(BatchPath file, int place, Day day) {
+    boolean isDate = file.dates().stream().anyMatch(each -> each.from() == place);
+    return day.source() != Source.MONTH
+        && !mayBeTime(file, place)
+        && (isDate
+            ? file.days().stream().noneMatch(each -> each.from() == place)
+            : !file.names().get(place).matches("[^=]*=\\p{L}*\\d.*"));
   }
 
   private static boolean mayBeTime(BatchPath file, int place) {
     return file.keyAt(place).isEmpty()
-        ? MAY_BE_TIME.matcher(beforePart(file.names().get(place))).find()
+        ? MAY_BE_TIME.matcher(withoutParts(file.names().get(place))).find()
         : KEY_OF_TIME.matcher(file.keyAt(place)).find();
   }
 
-  private static String beforePart(String name) {
-    return PART.split(name, 2)[0];
-  }
-
-  private static boolean hasDigit(String name) {
-    return name.chars().anyMatch(Character::isDigit);
+  private static String withoutParts(String name) {
+    return PART_NUMBER.matcher(name).replaceAll(ANY_PART);
   }
 }

@@ -99,17 +99,14 @@ public record ChangeBatches(List<List<Split>> batches, Optional<String> note) {
           throw refusal(first, file, "whose days are not named alike", "");
         }
         BatchPath other = firstOfDay.computeIfAbsent(day.map(Day::value), _ -> file);
-        requireSame(other, file, this::doubtsWithin);
+        requireSame(other, file, Listing::doubtsWithin);
         requireSame(first, file, Listing::doubtsAcross);
       }
       String key = firstDay.isEmpty() ? NONE : DAY;
       List<List<BatchPath>> batches = batchesBy(key);
       for (int at = 0; at < batches.size(); at++) {
-        List<BatchPath> batch = batches.get(at);
-        List<BatchPath> uncounted =
-            BatchDoubts.uncountedAmong(batch)
-                .or(() -> BatchDoubts.numberedAmong(batch))
-                .orElse(List.of());
+
+        List<BatchPath> uncounted = BatchDoubts.uncountedAmong(batches.get(at)).orElse(List.of());
         if (!uncounted.isEmpty()) {
           BatchPath one = uncounted.getFirst();
           throw doubt(one, uncounted.getLast(), one.names().size() - 1);
@@ -133,8 +130,8 @@ public record ChangeBatches(List<List<Split>> batches, Optional<String> note) {
       }
     }
 
-    private List<Doubt> doubtsWithin(BatchPath file) {
-      return BatchDoubts.within(file, dayOf(file), lastWildcard() == file.names().size() - 1);
+    private static List<Doubt> doubtsWithin(BatchPath file) {
+      return BatchDoubts.within(file, dayOf(file));
     }
 
     private static List<Doubt> doubtsAcross(BatchPath file) {
@@ -149,7 +146,10 @@ public record ChangeBatches(List<List<Split>> batches, Optional<String> note) {
         Doubt differing =
             Stream.concat(ours.stream(), theirs.stream())
                 .filter(each -> !ours.contains(each) || !theirs.contains(each))
-                .max(Comparator.comparingInt(Doubt::place))
+                .max(
+                    Comparator.comparing(
+                            Doubt::text, Comparator.comparing(text -> text.matches(".*\\d.*")))
+                        .thenComparingInt(Doubt::place))
                 .orElseThrow();
         throw ours.contains(differing)
             ? doubt(one, other, differing.place())
@@ -274,7 +274,7 @@ public record ChangeBatches(List<List<Split>> batches, Optional<String> note) {
       }
       SortedMap<Integer, String> keys = new TreeMap<>(Map.of(place, file.keyAt(place)));
       Stream.concat(doubtsWithin(file).stream(), doubtsAcross(file).stream())
-          .filter(each -> each.place() < place && !file.keyAt(each.place()).isEmpty())
+          .filter(each -> each.place() < place && each.text().matches(".*=.*\\d.*"))
           .forEach(each -> keys.put(each.place(), file.keyAt(each.place())));
       dayOf(file)
           .filter(day -> day.source() != Source.DATE || day.to() < place)
