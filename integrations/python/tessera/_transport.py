@@ -60,6 +60,7 @@ class Transport:
         self.progress = progress
         self._credentials = directory / "credentials"
         self._revocations = Revocations(self._credentials / "revoked.txt")
+        self._directory = directory
         self._addresses, self._needs_majority = _read_cluster(directory)
         self._lock = threading.Lock()
         self._current = 0
@@ -128,6 +129,7 @@ class Transport:
                 raise (errors.OutcomeUnknown if changes else errors.TesseraError)(problem)
             # Also when time is up, or the next call would wait for the same silent controller.
             if status != _BUSY:
+                self._learn_of_growth()
                 self._leave(controller)
             if time.monotonic() + pause >= deadline:
                 failure = errors.OutcomeUnknown if may_have_counted else errors.Unavailable
@@ -168,6 +170,13 @@ class Transport:
         finally:
             if connection is not None:
                 connection.close()
+
+    def _learn_of_growth(self) -> None:
+        """A cluster that grows keeps its first controllers, so their numbers stay valid."""
+        with contextlib.suppress(OSError, ValueError, errors.BadRequest), self._lock:
+            listed, _ = _read_cluster(self._directory)
+            if listed[:len(self._addresses)] == self._addresses:
+                self._addresses = listed
 
     def _learn_revocations(self, deadline: float) -> None:
         addresses = [f"{host}:{port}" for host, port in self._addresses]

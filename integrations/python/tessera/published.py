@@ -12,8 +12,8 @@ from . import _arrow, errors
 from ._progress import Progress
 from ._transport import Transport, path_of
 
-# One request can read so many rows of any table, and may have a body of 1 MiB.
-_FEW_ROWS = 8
+# One request can read so many rows of any table: 8 MiB, in rows of up to 4 MiB. Its body may have 1 MiB.
+_FEW_ROWS = 2
 _MAX_KEY_BYTES = 900 << 10
 _REQUESTS_AT_ONCE = 6
 

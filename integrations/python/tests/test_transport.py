@@ -1,5 +1,6 @@
 """What the client concludes from each sequence of answers. These need no cluster."""
 
+import shutil
 import socket
 import tempfile
 import unittest
@@ -42,6 +43,21 @@ class TransportTest(unittest.TestCase):
         self.assertRaises(tessera.Unavailable, transport.read, "/")
         transport.read("/")
         self.assertEqual(transport.asked, [("a", 1), ("::1", 3)])
+
+    def test_controllers_that_were_added_to_the_file_are_asked(self):
+        transport = ScriptedTransport(503, 503, 200)
+        transport._directory.mkdir()
+        self.addCleanup(shutil.rmtree, transport._directory)
+        (transport._directory / "cluster.properties").write_text("controller.0=a:1\ncontroller.1=[::1]:3\ncontroller.2=c:5\n")
+        transport.read("/")
+        self.assertEqual(transport.asked, [("a", 1), ("::1", 3), ("c", 5)])
+
+    def test_few_rows_are_not_asked_for_at_once_if_they_are_large(self):
+        def read(path, body=None):
+            self.assertLessEqual(len(body["keys"]) if body else 0, 2)
+            return {"version": 1, "fingerprint": "1", "most_rows": 2, "columns": ["int64", "double"], "rows": [None] * len(body["keys"] if body else [])}
+
+        self.assertEqual(tessera.PublishedTable(mock.Mock(read=read, progress=False), "hubs").get_all(range(3)), [None] * 3)
 
     def test_false_leaves_out_an_option_of_run_too(self):
         with mock.patch("tessera.cluster.Transport"):
