@@ -3,8 +3,6 @@ package tessera.jobs;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.util.Comparator;
@@ -73,17 +71,16 @@ class InlinksTest {
   }
 
   @Test
-  @Tag("known-bug")
-  void longSourcesDoNotFailThePublishingAtTheEnd() {
+  void longSourcesAreCutToWhatAPublishedRowHolds() {
     String site = "https://a.example/" + "p".repeat(15_000);
     String links =
         IntStream.range(0, 300).mapToObj(page -> site + page + " hub\n").collect(joining());
     tester.crashRuns(0).file("web", links);
-    tester.published("inlinks", Inlinks::new, "--input=web", "--ids=text", "--top=300");
-    Throwable failure = catchThrowable(() -> run("links"));
 
-    assertThrows(AssertionError.class, () -> assertThat(failure).isNull());
-    assertThat(failure).hasMessageContainingAll("hub", "a row at most");
+    JobResult result = run("web --ids text --top 300 --publish inlinks");
+
+    assertThat(result.byKey().get("hub").split(" ")).hasSize(279);
+    assertThat(result.warning().orElseThrow()).startsWith("1 pages have fewer sources");
   }
 
   @Test

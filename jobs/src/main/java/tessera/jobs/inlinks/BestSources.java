@@ -1,5 +1,6 @@
 package tessera.jobs.inlinks;
 
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import tessera.api.Mailbox;
 import tessera.api.Output;
+import tessera.api.Row;
 import tessera.graph.Graph;
 import tessera.graph.VertexIds;
 
@@ -21,11 +23,21 @@ final class BestSources {
           1 << 14,
           1 << 20);
 
+  /** So many sources fit into a published row, whatever their ids. */
+  private static final int ALWAYS_FITTING = 128;
+
+  /** More than a row takes for the length of a field. */
+  private static final int FIELD_BYTES = 4;
+
+  /** How many lines have lost their worst sources to the size of a row. */
+  long shortened;
+
   private record Source(long id, double score) {}
 
   private final int top;
   private final VertexIds ids;
   private final boolean textIds;
+  private final boolean publishes;
   private final Output.Lines lines;
   private final Optional<Mailbox.Reader> anchors;
   private final NavigableSet<Source> best;
@@ -40,12 +52,14 @@ final class BestSources {
       int top,
       VertexIds ids,
       boolean textIds,
+      boolean publishes,
       Output.Lines lines,
       Optional<Mailbox.Reader> anchors) {
     this.anchors = anchors;
     this.top = top;
     this.ids = ids;
     this.textIds = textIds;
+    this.publishes = publishes;
     this.lines = lines;
     long sign = ids.areSigned() ? 0 : Long.MIN_VALUE;
     best =
@@ -86,7 +100,12 @@ final class BestSources {
     for (long[] line : batch) {
       ids.write(lines, line[0]);
       List<String> texts = anchors.map(pieces -> Anchors.read(pieces, line)).orElse(List.of());
-      for (int at = 1; at < line.length; at++) {
+      int end =
+          publishes && line.length > ALWAYS_FITTING && hasText(line[0])
+              ? fitting(line, texts)
+              : line.length;
+      shortened += end < line.length ? 1 : 0;
+      for (int at = 1; at < end; at++) {
         if (anchors.isEmpty()) {
           ids.write(lines, line[at]);
         } else {
@@ -99,5 +118,27 @@ final class BestSources {
     }
     batch.clear();
     batchedIds = 0;
+  }
+
+  /** The limit on {@code --top} is exact for lines of numbers. A number is its own hash. */
+  private boolean hasText(long page) {
+    return anchors.isPresent() || ids.areNamedNumbers() || ids.hash(page) != page;
+  }
+
+  /** How many of a line's ids a published row has room for, with their texts. */
+  private int fitting(long[] line, List<String> texts) {
+    long bytes = 0;
+    for (int at = 0; at < line.length; at++) {
+      String id = ids.format(line[at]);
+      bytes += bytesOf(id) + (at == 0 || texts.isEmpty() ? 0 : bytesOf(texts.get(at - 1)));
+      if (bytes > Row.MAX_BYTES - 2 * FIELD_BYTES) {
+        return at;
+      }
+    }
+    return line.length;
+  }
+
+  private static int bytesOf(String text) {
+    return FIELD_BYTES + text.getBytes(StandardCharsets.UTF_8).length;
   }
 }

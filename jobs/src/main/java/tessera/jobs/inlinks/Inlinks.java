@@ -7,6 +7,8 @@ import tessera.api.Codec;
 import tessera.api.Column;
 import tessera.api.Job;
 import tessera.api.Kernel;
+import tessera.api.LongAggregate;
+import tessera.api.Merge;
 import tessera.api.Options;
 import tessera.api.Output;
 import tessera.api.Program;
@@ -53,7 +55,9 @@ public final class Inlinks implements Job {
     Optional<Anchors> anchors =
         anchor.map(column -> new Anchors(tables, graph, column, scores.table));
     boolean textIds = input.ids() == GraphInput.Ids.TEXT;
-    if (options.optionalText("--publish").isPresent()) {
+    boolean publishes = options.optionalText("--publish").isPresent();
+    LongAggregate shortened = tables.longAggregate("shortened", Merge.sum());
+    if (publishes) {
       requireRoomInRow(top, textIds, anchor.isPresent());
     }
     Kernel<Codec.Nothing> write =
@@ -65,19 +69,26 @@ public final class Inlinks implements Job {
                       top,
                       partition.of(graph).ids(),
                       textIds,
+                      publishes,
                       partition.of(output),
                       anchors.map(all -> partition.of(all.pieces).read()));
               sources.gather(partition, scores.table, (page, values, _) -> best.add(page, values));
               best.flush();
+              partition.update(shortened, best.shortened);
             });
     return controller -> {
       scores.load(controller);
       anchors.ifPresent(all -> controller.pass(all.send));
       controller.pass(write);
+      if (controller.get(shortened) > 0) {
+        controller.warn(
+            "%d pages have fewer sources than --top allows, since no more fit into a published row"
+                .formatted(controller.get(shortened)));
+      }
     };
   }
 
-  /** Otherwise one hub would fail the job after its whole load. */
+  /** Otherwise even ordinary ids would cut hubs' lists short. */
   private static void requireRoomInRow(int top, boolean textIds, boolean anchors) {
     int most =
         Row.MAX_BYTES
