@@ -11,7 +11,7 @@ import tessera.protocol.KeptInfo;
 public final class ExportDefaults {
   private ExportDefaults() {}
 
-  /** They are not among the given arguments, so a retry is the same job once there are more. */
+  /** Once there are more, {@code --attach} takes the earlier export for outdated. */
   public static JobSpec addTo(JobSpec job, ProtocolClient client) {
     if (!job.code().equals("graph-export")) {
       return job;

@@ -1,6 +1,7 @@
 package tessera.jobs.kmeans;
 
 import java.util.List;
+import tessera.api.BadInputException;
 import tessera.api.Column;
 import tessera.api.Job;
 import tessera.api.Options;
@@ -24,6 +25,10 @@ public final class KMeans implements Job {
                 List.of(Column.id("id"), Column.int64("cluster"), Column.float64("distance")))
             : tables.output();
     Points points = Points.declare(tables, "vectors", options, output, settings.use());
+    // After the input's options have been read, so that --help lists them.
+    if (settings.centroids().isPresent() == (settings.clusters() > 0)) {
+      throw new BadInputException("kmeans needs either --k K or --centroids FILE, and not both");
+    }
     Training training = new Training(points, settings.metric(), settings.probes());
     Lloyd lloyd = new Lloyd(tables, training);
     Start start =

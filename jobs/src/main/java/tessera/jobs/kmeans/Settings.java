@@ -68,9 +68,8 @@ record Settings(
             (int) options.integer("--part-size", 1, Integer.MAX_VALUE, Lloyd.USUAL_PART_SIZE),
             Metric.from(options),
             options.flag("--distances"));
-    if (settings.centroids.isPresent() == (settings.clusters > 0)) {
-      throw new BadInputException("kmeans needs either --k K or --centroids FILE, and not both");
-    } else if (settings.centroids.isPresent()
+    if (settings.centroids.isPresent()
+        && settings.clusters == 0
         && settings.sample == 0
         && options.optionalText("--seed").isPresent()) {
       throw new BadInputException(
