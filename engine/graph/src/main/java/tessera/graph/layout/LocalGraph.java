@@ -199,6 +199,11 @@ public final class LocalGraph {
     return byPartition[partition] != null;
   }
 
+  /** The same ranges may come with more partitions, if a tiny graph leaves most of them empty. */
+  public boolean isCutAs(Partitioning other, int partitionCount) {
+    return partitioning.sameAs(other) && byPartition.length == partitionCount;
+  }
+
   public EdgePartition partition(int partition) {
     return Objects.requireNonNull(byPartition[partition], "the partition is on another worker");
   }

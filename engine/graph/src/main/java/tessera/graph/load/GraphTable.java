@@ -394,7 +394,7 @@ public final class GraphTable implements KernelInput, KeyRanges {
   /** A worker may hold edges of other files, or that were cut otherwise. */
   private GraphBuilder under(Partitioning partitioning, Placement.Machine machine) {
     GraphBuilder held = builder;
-    if (held != null && held.graph().partitioning().sameAs(partitioning)) {
+    if (held != null && held.graph().isCutAs(partitioning, partitions)) {
       return held;
     }
     builder = null;
