@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -23,6 +25,7 @@ import tessera.api.Partitioner;
 import tessera.api.Program;
 import tessera.api.ServedTable;
 import tessera.api.Tables;
+import tessera.core.step.KeptInput;
 import tessera.graph.Graph;
 import tessera.graph.GraphInput;
 import tessera.graph.components.WeakComponents;
@@ -30,6 +33,7 @@ import tessera.protocol.KeptInfo;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
+import tessera.protocol.Wire;
 import tessera.testkit.cluster.Cluster;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
@@ -387,6 +391,51 @@ class KeptGraphsTest {
     assertThat(failureOf("iterate --graph web --state degree=70 --state score=1 --into out"))
         .contains("out_degree has a meaning in formulas");
     assertThat(graphs.columns()).isEmpty();
+  }
+
+  @Test
+  void columnsOfOneJobShareTheDescriptionOfTheirParts() {
+    keep(false);
+    graphs.run(
+        "iterate --graph web --into x"
+            + IntStream.range(0, 30)
+                .mapToObj(each -> " --state c%d=%1$d".formatted(each))
+                .collect(Collectors.joining()));
+    graphs.run("import --graph web");
+
+    var opened = (Reply.OpenedKept) graphs.ask(new Request.OpenKept("web"));
+
+    assertThat(Wire.decode(KeptInput.class, opened.input()).layouts()).hasSize(2);
+    assertThat(graphs.export("x_c17").values()).containsOnly("17.0");
+  }
+
+  @Test
+  void tableWhoseFilesWouldFillTheMetadataStoreIsRefusedAndOtherJobsGoOn() {
+    keep(false);
+    graphs.cluster.offer(
+        "model",
+        () ->
+            (tables, _) -> {
+              Output output = tables.output();
+              var write =
+                  tables.kernel(
+                      "write",
+                      partition -> partition.of(output).add(partition.index()).add(1).endLine());
+              return controller -> {
+                controller.pass(write);
+                controller.write(output, "model", new byte[15 << 20]);
+              };
+            });
+    for (int night = 0; night < 6; night++) {
+      graphs.run("model --publish models --keep-versions 10");
+    }
+
+    assertThat(failureOf("model --publish models")).contains("no room", "--keep-versions");
+    graphs.run("pagerank --graph web --into pr");
+    for (int night = 0; night < 4; night++) {
+      graphs.run("model --publish models --keep-versions 6");
+    }
+    graphs.run("pagerank --graph web --publish ranks");
   }
 
   @Test

@@ -188,7 +188,7 @@ class VertexQueryTest {
       graphs.run("import --input links --keep web");
       var opened = (Reply.OpenedKept) graphs.ask(new Request.OpenKept("web"));
       KeptInput.Part part =
-          Wire.decode(KeptInput.class, opened.input()).pieces().get(KeptInfo.BASE).parts().get(0);
+          Wire.decode(KeptInput.class, opened.input()).partsOf(KeptInfo.BASE).get(0);
       long fingerprint = opened.fingerprints().get(part.version());
       long version = part.version();
       Consumer<Request> refused =

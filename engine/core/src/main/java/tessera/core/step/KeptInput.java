@@ -3,6 +3,7 @@ package tessera.core.step;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -16,22 +17,43 @@ import tessera.protocol.KeptInfo;
  *
  * @param pieces by name: the base, and the columns that the job has asked for. If it has asked for
  *     one that is missing, all that there are
+ * @param layouts each has a part for every partition of the job that wrote it. The columns that one
+ *     job saves share one, so that many columns take little room
  */
-public record KeptInput(Map<String, Piece> pieces) {
+public record KeptInput(Map<String, Piece> pieces, List<List<Part>> layouts) {
   /**
    * The base, or a column.
    *
-   * @param parts one for each partition of the job that wrote it
+   * @param firstShard what the shards of its layout count from
    */
-  public record Piece(String type, Map<String, Long> counts, List<Part> parts) {}
+  public record Piece(String type, Map<String, Long> counts, int layout, int firstShard) {}
 
   /**
    * What one partition wrote, and what it said of that.
    *
    * @param version with the shard, what the leader locates it by, unless it has no bytes
-   * @param hosts the machines that hold it
+   * @param hosts the machines that hold it, if it is of the base
    */
   public record Part(long version, int shard, long bytes, byte[] summary, List<String> hosts) {}
+
+  public Piece piece(String name) {
+    return Objects.requireNonNull(pieces.get(name));
+  }
+
+  /** By partition. */
+  public List<Part> partsOf(String name) {
+    Piece piece = piece(name);
+    return layouts.get(piece.layout).stream()
+        .map(
+            part ->
+                new Part(
+                    part.version,
+                    piece.firstShard + part.shard,
+                    part.bytes,
+                    part.summary,
+                    part.hosts))
+        .toList();
+  }
 
   /**
    * What a job reads of a kept input: the base, and either all columns or those listed, each with

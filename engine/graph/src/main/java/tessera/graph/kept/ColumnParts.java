@@ -10,9 +10,9 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -212,10 +212,12 @@ final class ColumnParts {
   }
 
   private static List<KeptInput.Part> partsInOrder(KeptGraph kept, String column) {
-    List<KeptInput.Part> parts = new ArrayList<>(kept.piece(column).parts());
-    parts.sort(
-        Comparator.comparing(
-            part -> Wire.decode(Summary.class, part.summary()).first, Long::compareUnsigned));
+    List<KeptInput.Part> parts =
+        kept.partsOf(column).stream()
+            .map(part -> Map.entry(Wire.decode(Summary.class, part.summary()).first, part))
+            .sorted(Map.Entry.comparingByKey(Long::compareUnsigned))
+            .map(Map.Entry::getValue)
+            .toList();
     if (parts.stream().mapToLong(KeptInput.Part::bytes).sum() != kept.order.count() * Long.BYTES) {
       throw new IllegalStateException(
           "the column " + column + " does not have a value for each vertex");

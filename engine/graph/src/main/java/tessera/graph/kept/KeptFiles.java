@@ -12,6 +12,7 @@ import tessera.graph.GraphInput;
 import tessera.graph.load.Subgraph;
 import tessera.graph.saved.PartFiles;
 import tessera.internal.volume.Mounts;
+import tessera.protocol.KeptInfo;
 
 /**
  * A job's store, in which one more directory is a kept graph. Changes and the like are in the
@@ -46,7 +47,7 @@ final class KeptFiles extends PartFiles implements Subgraph.Store {
 
   @Override
   protected Map<String, Long> counts() {
-    return shown().base.counts();
+    return shown().piece(KeptInfo.BASE).counts();
   }
 
   @Override
@@ -60,7 +61,7 @@ final class KeptFiles extends PartFiles implements Subgraph.Store {
 
   @Override
   protected List<String> hostsOf(int partition) {
-    return shown().base.parts().get(partition).hosts();
+    return shown().base.get(partition).hosts();
   }
 
   @Override

@@ -3,7 +3,6 @@ package tessera.graph.kept;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -42,7 +41,7 @@ final class KeptGraph {
       BuiltForm.Offsets offsets,
       Optional<BuiltForm.Whole> built) {}
 
-  final KeptInput.Piece base;
+  final List<KeptInput.Part> base;
   final List<Summary> summaries;
   final VertexOrder order;
   final Source source;
@@ -51,19 +50,22 @@ final class KeptGraph {
   KeptGraph(KeptInput kept, Source source) {
     this.kept = kept;
     this.source = source;
-    base = piece(KeptInfo.BASE);
-    summaries =
-        base.parts().stream().map(part -> Wire.decode(Summary.class, part.summary())).toList();
-    order = new VertexOrder(base.parts(), summaries, source);
+    base = partsOf(KeptInfo.BASE);
+    summaries = base.stream().map(part -> Wire.decode(Summary.class, part.summary())).toList();
+    order = new VertexOrder(base, summaries, source);
   }
 
   /** A part of the base, from a position on. */
   InputStream open(int partition, long position) {
-    return source.open(base.parts().get(partition), position);
+    return source.open(base.get(partition), position);
   }
 
   KeptInput.Piece piece(String name) {
-    return Objects.requireNonNull(kept.pieces().get(name));
+    return kept.piece(name);
+  }
+
+  List<KeptInput.Part> partsOf(String piece) {
+    return kept.partsOf(piece);
   }
 
   /** The type of each piece. */

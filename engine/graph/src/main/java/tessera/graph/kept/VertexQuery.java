@@ -127,7 +127,7 @@ public final class VertexQuery {
     types.remove(KeptInfo.BASE);
     parts =
         IntStream.range(0, graph.summaries.size())
-            .mapToObj(at -> new Part(graph.base.parts().get(at), graph.summaries.get(at)))
+            .mapToObj(at -> new Part(graph.base.get(at), graph.summaries.get(at)))
             .filter(part -> !part.manifest().parts().isEmpty())
             .sorted(Comparator.comparing(Part::firstId, Long::compareUnsigned))
             .toList();

@@ -131,6 +131,7 @@ public final class Catalog {
   public final UnstoredNames unstored;
   public final Ownership ownership;
   public final JobResults results = new JobResults(this);
+  final CatalogBudget budget = new CatalogBudget(this);
 
   private final Term term;
   private final TickClock clock;
@@ -185,6 +186,7 @@ public final class Catalog {
         new TableVersion(
             contents,
             pieces,
+            manifest,
             dataset,
             term,
             pieces.isEmpty() ? this::nameOf : keptInputs::nameOf,
@@ -488,6 +490,24 @@ public final class Catalog {
     return version(number).map(version -> version.info().withVersion(number));
   }
 
+  /** Of all versions, retired ones too. */
+  long recordBytes() {
+    return versions.values().stream()
+        .filter(version -> !version.isRemoved())
+        .mapToLong(version -> version.recordBytes)
+        .sum();
+  }
+
+  long keptRecordBytes() {
+    return versions.values().stream()
+        .filter(
+            version ->
+                intended.keptNumber(version.info().name(), version.id()).isPresent()
+                    || keptInputs.uses(version.info().name(), version.id()))
+        .mapToLong(version -> version.recordBytes)
+        .sum();
+  }
+
   /** Publishing a table again must be enough to get over its loss. */
   private void giveUpDestroyedVersions(String name) {
     for (long number : intended.keptOf(name).versions()) {
@@ -509,6 +529,7 @@ public final class Catalog {
       intended.kept.keySet().stream().sorted().forEach(this::giveUpDestroyedVersions);
       keptInputs.forgetOlderPieces();
     }
+    int retiredTicks = budget.isExceeded() ? 0 : MAX_RETIRED_TICKS;
     for (TableVersion version : List.copyOf(versions.values())) {
       long id = version.id();
       String name = version.info().name();
@@ -520,7 +541,7 @@ public final class Catalog {
         version.keptTick = now;
         version.usedTick = now;
       } else if (!version.isRemoved()
-          && (now - version.usedTick > IDLE_TICKS || now - version.keptTick > MAX_RETIRED_TICKS)
+          && (now - version.usedTick > IDLE_TICKS || now - version.keptTick > retiredTicks)
           && intended.numbersOf(id).noneMatch(pinned::test)) {
         Names next = intended.withPromotions(all -> all.values().removeIf(each -> each.id == id));
         version.remove(rename(next, new Term.Changes()), () -> versions.remove(id));

@@ -51,7 +51,8 @@ public final class JobResults {
                     .ownership
                     .refusal(job.submitter(), job.writes())
                     .filter(_ -> !written.isEmpty()))
-        .or(() -> job.writes().yields() ? whyNotRetried(job) : Optional.empty());
+        .or(() -> job.writes().yields() ? whyNotRetried(job) : Optional.empty())
+        .or(() -> catalog.budget.refusal(job, written));
   }
 
   /** The error for a retry that would replace something newer. */

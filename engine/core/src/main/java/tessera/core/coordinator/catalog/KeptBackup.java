@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import tessera.core.backup.BackupContents;
 import tessera.core.published.StoredPiece;
 import tessera.core.store.Manifest;
@@ -18,11 +19,17 @@ public record KeptBackup(BackupContents contents, List<Manifest> sources) {
   static KeptBackup of(String name, List<KeptPiece> pieces) {
     Map<String, StoredPiece> stored = new TreeMap<>();
     List<Manifest.Chain> chains = new ArrayList<>();
+    Map<Long, Map<Integer, List<Manifest.Chain>>> byVersion = new TreeMap<>();
     for (KeptPiece piece : pieces) {
       int table = stored.size();
       stored.put(piece.name(), piece.stored().inTable(table));
-      piece.version().manifest().chains().stream()
-          .filter(chain -> chain.table() == piece.stored().table())
+      byVersion
+          .computeIfAbsent(
+              piece.version().id(),
+              _ ->
+                  piece.version().manifest().chains().stream()
+                      .collect(Collectors.groupingBy(Manifest.Chain::table)))
+          .getOrDefault(piece.stored().table(), List.of())
           .forEach(
               chain ->
                   chains.add(new Manifest.Chain(table, chain.partition(), true, chain.segments())));

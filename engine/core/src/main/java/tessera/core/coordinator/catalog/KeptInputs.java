@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -126,10 +127,8 @@ public final class KeptInputs {
       // A serving job holds on to them only until it has saved its input.
       return Optional.empty();
     }
-    Map<String, KeptInput.Piece> pieces = new TreeMap<>();
-    piecesOf(pinned.isEmpty() ? recorded.of(name).live : pinned)
-        .forEach(piece -> pieces.put(piece.name(), piece.forJob(hosts)));
-    return Optional.of(new KeptInput(pieces)).filter(_ -> !pieces.isEmpty());
+    List<KeptPiece> pieces = piecesOf(pinned.isEmpty() ? recorded.of(name).live : pinned);
+    return Optional.of(KeptPiece.forJob(pieces, hosts)).filter(_ -> !pieces.isEmpty());
   }
 
   /** The datasets of the pieces that a job has pinned, with that of the base first. */
@@ -261,6 +260,15 @@ public final class KeptInputs {
     return stored;
   }
 
+  /** The versions that would have no live piece left, once these are committed. */
+  List<Long> replacedBy(StagedPieces staged) {
+    Map<String, Long> left = intendedPieces(staged.name());
+    List<Long> before = left.values().stream().distinct().toList();
+    Set<String> saved = Set.copyOf(staged.request().pieces().names());
+    left.keySet().removeIf(piece -> saved.contains(BASE) || saved.contains(piece));
+    return before.stream().filter(version -> !left.containsValue(version)).toList();
+  }
+
   /** The versions of an input's pieces, once the writes under way are done. */
   Map<String, Long> intendedPieces(String name) {
     return new TreeMap<>(intended.of(name).live);
@@ -281,15 +289,13 @@ public final class KeptInputs {
   }
 
   private Reply openLatest(String name) {
-    Map<String, KeptInput.Piece> pieces = new TreeMap<>();
+    List<KeptPiece> pieces = piecesOf(recorded.of(name).live);
     Map<Long, Long> fingerprints = new TreeMap<>();
-    for (KeptPiece piece : piecesOf(recorded.of(name).live)) {
-      pieces.put(piece.name(), piece.forJob(Map.of()));
-      fingerprints.put(piece.version().id(), piece.version().keptFingerprint());
-    }
+    pieces.forEach(each -> fingerprints.put(each.version().id(), each.version().keptFingerprint));
     return pieces.isEmpty()
         ? Reply.badInput(KeptInfo.noSuchGraph(name))
-        : new Reply.OpenedKept(Wire.encode(KeptInput.class, new KeptInput(pieces)), fingerprints);
+        : new Reply.OpenedKept(
+            Wire.encode(KeptInput.class, KeptPiece.forJob(pieces, Map.of())), fingerprints);
   }
 
   private Map<String, Long> stillLive(String name, Map<String, Long> pieces) {
@@ -350,7 +356,7 @@ public final class KeptInputs {
     }
     for (KeptPiece piece : piecesOf(lost)) {
       Long older = entry.older.get(piece.name());
-      if (describe(piece).copies() > 0) {
+      if (piece.version().describe().copies() > 0) {
         client.accept(
             Reply.error(nameOf(name, piece.name()) + " can be read, so nothing was rolled back"));
         return;
@@ -372,21 +378,24 @@ public final class KeptInputs {
     changeIfOwn(name, lost.keySet(), "rolled back", who, next, changes, client);
   }
 
-  private KeptInfo.Piece describe(KeptPiece piece) {
-    return piece.describe(catalog.ownership);
-  }
-
   private KeptInfo describe(String name) {
     Entry entry = recorded.of(name);
     List<KeptPiece> live = piecesOf(entry.live);
     Map<String, Long> older = new TreeMap<>(entry.older);
     older.entrySet().removeAll(entry.live.entrySet());
+    Map<Long, Integer> copies = new HashMap<>();
+    Function<KeptPiece, KeptInfo.Piece> describe =
+        piece ->
+            piece.describe(
+                catalog.ownership,
+                copies.computeIfAbsent(
+                    piece.version().id(), _ -> piece.version().describe().copies()));
     return new KeptInfo(
         name,
         live.getFirst().stored().counts(),
-        describe(live.getFirst()),
-        live.stream().skip(1).map(this::describe).toList(),
-        piecesOf(older).stream().map(this::describe).toList());
+        describe.apply(live.getFirst()),
+        live.stream().skip(1).map(describe).toList(),
+        piecesOf(older).stream().map(describe).toList());
   }
 
   /** An input as a reader who starts now gets it, with its files where they now are. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import tessera.core.published.StoredPiece;
 import tessera.core.step.KeptInput;
@@ -18,13 +19,8 @@ record KeptPiece(String name, TableVersion version) {
     return Objects.requireNonNull(version.pieces().get(name));
   }
 
-  KeptInfo.Piece describe(Ownership ownership) {
+  KeptInfo.Piece describe(Ownership ownership, int copies) {
     StoredPiece stored = stored();
-    long bytes =
-        version.manifest().chains().stream()
-            .filter(chain -> chain.table() == stored.table())
-            .mapToLong(KeptPiece::bytesOf)
-            .sum();
     return new KeptInfo.Piece(
         name,
         stored.type(),
@@ -32,14 +28,42 @@ record KeptPiece(String name, TableVersion version) {
         stored.job(),
         ownership.ofPiece(version.info().name(), name),
         stored.keptMillis(),
-        bytes,
-        version.describe().copies(),
+        version.index.of(name).bytes(),
+        copies,
         version.inStore());
   }
 
   /** {@code hosts} has the machine of each of the job's workers, by name. */
-  KeptInput.Piece forJob(Map<String, String> hosts) {
-    StoredPiece stored = stored();
+  static KeptInput forJob(List<KeptPiece> all, Map<String, String> hosts) {
+    KeptInput input = new KeptInput(new TreeMap<>(), new ArrayList<>());
+    Map<Long, Map<Integer, Integer>> places = new HashMap<>();
+    for (KeptPiece piece : all) {
+      PieceIndex.Entry entry = piece.version.index.of(piece.name);
+      int place =
+          places
+              .computeIfAbsent(piece.version.id(), _ -> new HashMap<>())
+              .computeIfAbsent(entry.layout(), _ -> input.layouts().size());
+      if (place == input.layouts().size()) {
+        List<KeptInput.Part> layout = piece.version.index.layouts.get(entry.layout());
+        input
+            .layouts()
+            .add(
+                piece.name.equals(KeptInfo.BASE)
+                    ? piece.located(layout, entry.firstShard(), hosts)
+                    : layout);
+      }
+      input
+          .pieces()
+          .put(
+              piece.name,
+              new KeptInput.Piece(
+                  piece.stored().type(), piece.stored().counts(), place, entry.firstShard()));
+    }
+    return input;
+  }
+
+  private List<KeptInput.Part> located(
+      List<KeptInput.Part> layout, int firstShard, Map<String, String> hosts) {
     Manifest manifest = version.manifest();
     Map<SavedFileName, List<String>> machines = new HashMap<>();
     for (Manifest.SavedFile file : manifest.files()) {
@@ -50,25 +74,25 @@ record KeptPiece(String name, TableVersion version) {
               .distinct()
               .toList());
     }
-    List<KeptInput.Part> parts = new ArrayList<>();
-    stored
-        .summaries()
-        .forEach(summary -> parts.add(new KeptInput.Part(version.id(), 0, 0, summary, List.of())));
-    for (int shard = 0; shard < manifest.chains().size(); shard++) {
-      Manifest.Chain chain = manifest.chains().get(shard);
-      if (chain.table() == stored.table()) {
-        List<String> holders = machines.getOrDefault(chain.segments().getFirst().file(), List.of());
-        parts.set(
-            chain.partition(),
-            new KeptInput.Part(
-                version.id(),
-                shard,
-                bytesOf(chain),
-                stored.summaries().get(chain.partition()),
-                holders));
-      }
-    }
-    return new KeptInput.Piece(stored.type(), stored.counts(), parts);
+    return layout.stream()
+        .map(
+            part ->
+                part.bytes() == 0
+                    ? part
+                    : new KeptInput.Part(
+                        part.version(),
+                        part.shard(),
+                        part.bytes(),
+                        part.summary(),
+                        machines.getOrDefault(
+                            manifest
+                                .chains()
+                                .get(firstShard + part.shard())
+                                .segments()
+                                .getFirst()
+                                .file(),
+                            List.of())))
+        .toList();
   }
 
   static long bytesOf(Manifest.Chain chain) {

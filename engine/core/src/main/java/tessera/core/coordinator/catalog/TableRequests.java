@@ -73,7 +73,7 @@ public record TableRequests(
           catalog
               .version(read.version())
               .filter(version -> !version.pieces().isEmpty())
-              .filter(version -> version.keptFingerprint() == read.fingerprint())
+              .filter(version -> version.keptFingerprint == read.fingerprint())
               .ifPresentOrElse(
                   version -> readKept(version, read, client),
                   () -> client.accept(new Reply.VersionGone()));

@@ -38,6 +38,14 @@ final class TableVersion implements Dataset.Owner {
 
   long usedTick;
 
+  final PieceIndex index;
+
+  /** Tells a kept input's version from one that had its number before the cluster was erased. */
+  final long keptFingerprint;
+
+  /** See {@link CatalogBudget}. */
+  final long recordBytes;
+
   private Contents contents;
   private final Map<String, StoredPiece> pieces;
   private final Dataset dataset;
@@ -49,6 +57,7 @@ final class TableVersion implements Dataset.Owner {
   TableVersion(
       Contents contents,
       Map<String, StoredPiece> pieces,
+      Manifest manifest,
       Dataset dataset,
       Term term,
       Function<TableInfo, String> naming,
@@ -59,6 +68,13 @@ final class TableVersion implements Dataset.Owner {
     this.term = term;
     this.naming = naming;
     author = new MetadataEntry<>(term, AUTHOR + id(), Author.class);
+    index = new PieceIndex(id(), pieces, manifest);
+    keptFingerprint = pieces.values().stream().mapToLong(StoredPiece::keptMillis).sum();
+    recordBytes =
+        CatalogBudget.bytesOf(
+            manifest,
+            contents.files,
+            pieces.values().stream().map(StoredPiece::summaries).toList());
     keptTick = nowTick;
     usedTick = nowTick;
   }
@@ -146,11 +162,6 @@ final class TableVersion implements Dataset.Owner {
             .flatMap(holder -> failureDetector.addressOf(holder).stream())
             .toList();
     return new ShardLocation(dataset.id(), segments, addresses);
-  }
-
-  /** Tells a kept input's version from one that had its number before the cluster was erased. */
-  long keptFingerprint() {
-    return pieces().values().stream().mapToLong(StoredPiece::keptMillis).sum();
   }
 
   @Override
