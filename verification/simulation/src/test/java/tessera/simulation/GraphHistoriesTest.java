@@ -7,9 +7,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -48,9 +48,9 @@ class GraphHistoriesTest {
           "iterate --state r=(in_degree+1)/vertex_count --send r*weight --update r=received/sum(received+1) --rounds 2");
 
   /** What the manual says that a graph holds: its rows, and their targets. */
-  private record Model(SortedMap<String, List<String>> rows) {
-    SortedSet<String> vertices() {
-      SortedSet<String> all = new TreeSet<>(rows.keySet());
+  private record Model(NavigableMap<String, List<String>> rows) {
+    NavigableSet<String> vertices() {
+      NavigableSet<String> all = new TreeSet<>(rows.keySet());
       rows.values().forEach(all::addAll);
       return all;
     }
@@ -92,7 +92,7 @@ class GraphHistoriesTest {
     History(KeptGraphs graphs, int seed) {
       this.graphs = graphs;
       random = new SeededRandom(seed);
-      ids = seed % 2 == 0 ? Ids.URLS : Ids.values()[seed / 2 % 3];
+      ids = seed % 2 == 0 ? Ids.URLS : List.of(Ids.values()).get(seed / 2 % 3);
       kind = " --columns 0,1,2" + (ids == Ids.URLS ? " --ids text" : "");
       model = randomRows(PAGES / 2);
       graphs.write("links", model.links());
