@@ -10,6 +10,7 @@ import re
 import secrets
 import time
 import warnings
+from decimal import Decimal
 from typing import TYPE_CHECKING, AbstractSet, Any, Iterable, Iterator, List, Mapping, Sequence, Union, ValuesView
 
 from . import _arrow, _staging, errors
@@ -86,11 +87,13 @@ class Graph:
         """
         :param seeds: a path; a list of ids, or the result of `top`; a dict from id to weight; or a frame with the column
             ``id``, and perhaps ``weight`` and ``set``. Sets are ranked in one pass, and each gives
-            the column INTO_SET. A list ``into`` names those, in the order of the sets' names or numbers
+            the column INTO_SET. A list ``into`` names those, in the order of the sets' names, or of a frame's numbers.
+            In a file a number is a name, so 10 comes before 2
         """
         seeds = _as_input(seeds)
         if _staging.is_frame(seeds):
             table = _staging.table_of(seeds)
+            table = table.rename_columns([name.lower() if name.lower() in ("set", "id", "weight") else name for name in table.column_names])
             if set(table.column_names) <= {"set", "weight"}:
                 raise ValueError('the seeds have no column id; if their index holds the ids, give frame.rename_axis("id")')
             seeds = table
@@ -264,9 +267,7 @@ def _destination(into: Any, usual: Any, options: dict) -> Any:
 def _with_weights(sets: Any) -> Any:
     """Sets of seeds need the column ``weight``. It is 1 only if no other column can be meant."""
     arrow = _arrow.require("pyarrow")
-    others = [each.name for each in sets.schema if each.name.lower() not in ("set", "id") and _staging.holds_numbers(each)]
-    if [name.lower() for name in others] == ["weight"]:
-        return sets.rename_columns(["weight" if name in others else name for name in sets.column_names])
+    others = [each.name for each in sets.schema if each.name not in ("set", "id") and _staging.holds_numbers(each)]
     if others:
         raise ValueError(f"the seeds' column {others[0]} may hold their weights; name it weight, or leave it out")
     return sets.append_column("weight", arrow.repeat(1.0, len(sets)))
@@ -275,7 +276,7 @@ def _with_weights(sets: Any) -> Any:
 def _in_order_of_text(columns: Sequence[str], sets: list) -> Sequence[str]:
     """The job sorts its sets as text, and so puts 10 before 2."""
     columns = list(columns)
-    if len(columns) != len(sets) or not all(isinstance(each, (int, float)) and each % 1 == 0 for each in sets):
+    if len(columns) != len(sets) or not all(isinstance(each, (int, float, Decimal)) and each % 1 == 0 for each in sets):
         return columns
     return [column for _, column in sorted(zip((str(int(each)) for each in sorted(sets)), columns))]
 

@@ -203,8 +203,9 @@ class FrameTest(OnCluster):
 
     def test_numbered_sets_are_named_in_the_order_of_their_numbers(self):
         graph = self.cluster.graph("numbered").load({"src": [2], "dst": [10]})
-        graph.pagerank(seeds={"set": [2, 10], "id": [2, 10]}, into=["two", "ten"], iterations=0)
-        self.assertEqual(graph.top("two", 1, columns=["ten"]), [(2, 1, 0)])
+        for seeds in {"set": [2, 10], "id": [2, 10]}, {"Set": [decimal.Decimal(2), decimal.Decimal(10)], "Id": [2, 10], "Weight": [1, 1]}:
+            graph.pagerank(seeds=seeds, into=["two", "ten"], iterations=0)
+            self.assertEqual(graph.top("two", 1, columns=["ten"]), [(2, 1, 0)])
 
     def test_the_keys_of_a_dict_are_ids(self):
         self.assertEqual(tessera.graph._as_input({2: "a"}.keys())["id"].to_pylist(), [2])
