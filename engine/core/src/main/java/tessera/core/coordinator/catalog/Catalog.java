@@ -151,6 +151,9 @@ public final class Catalog {
 
   private final long termBeganNanos;
 
+  /** As the last tick was given it. */
+  private LongPredicate pinned = _ -> true;
+
   public Catalog(Term term, TickClock clock, Scheduler scheduler, Store store) {
     this.scheduler = scheduler;
     termBeganNanos = scheduler.nowNanos();
@@ -403,6 +406,10 @@ public final class Catalog {
     Names before = intended;
     intended = next;
     changes.put(NAMES, Names.class, next).then(() -> recorded = next);
+    if (next.lastVersion > before.lastVersion && budget.isExceeded()) {
+      // Before the next job is submitted, which may be sooner than a tick.
+      changes.then(this::removeRetired);
+    }
     Stream.concat(before.latest.keySet().stream(), next.latest.keySet().stream())
         .distinct()
         .filter(name -> !before.keptOf(name).equals(next.keptOf(name)))
@@ -524,12 +531,17 @@ public final class Catalog {
 
   /** {@code pinned} says whether a job needs the version with a number. */
   public void tick(LongPredicate pinned) {
-    long now = clock.now();
-    if (now % Ticks.PER_SECOND == 0) {
+    this.pinned = pinned;
+    if (clock.now() % Ticks.PER_SECOND == 0) {
       intended.kept.keySet().stream().sorted().forEach(this::giveUpDestroyedVersions);
       keptInputs.forgetOlderPieces();
     }
-    int retiredTicks = budget.isExceeded() ? 0 : MAX_RETIRED_TICKS;
+    removeRetired();
+  }
+
+  private void removeRetired() {
+    long now = clock.now();
+    boolean lacksRoom = budget.isExceeded();
     for (TableVersion version : List.copyOf(versions.values())) {
       long id = version.id();
       String name = version.info().name();
@@ -541,7 +553,9 @@ public final class Catalog {
         version.keptTick = now;
         version.usedTick = now;
       } else if (!version.isRemoved()
-          && (now - version.usedTick > IDLE_TICKS || now - version.keptTick > retiredTicks)
+          && (lacksRoom
+              || now - version.usedTick > IDLE_TICKS
+              || now - version.keptTick > MAX_RETIRED_TICKS)
           && intended.numbersOf(id).noneMatch(pinned::test)) {
         Names next = intended.withPromotions(all -> all.values().removeIf(each -> each.id == id));
         version.remove(rename(next, new Term.Changes()), () -> versions.remove(id));
