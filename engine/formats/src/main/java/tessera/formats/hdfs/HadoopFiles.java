@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,6 +52,7 @@ public final class HadoopFiles implements FileStore {
   private static final int PARALLEL_MOVES = 16;
   private static final int FETCH_BYTES = 480 << 10;
   private static final int WRITE_BYTES = 256 << 10;
+  private static final Duration TRANSFER_LIMIT = Duration.ofMinutes(5);
   private static final long LONGEST_PAUSE_MILLIS = 5000;
 
   /** By scheme and authority. */
@@ -193,7 +195,7 @@ public final class HadoopFiles implements FileStore {
           // A copy, as a write that was given up may go on after the caller has reused its array.
           byte[] part = new byte[Math.min(WRITE_BYTES, length - done)];
           System.arraycopy(bytes, offset + done, part, 0, part.length);
-          run(location, (_, _) -> file.write(part));
+          transfer(location, (_, _) -> file.write(part));
         }
       }
 
@@ -321,6 +323,16 @@ public final class HadoopFiles implements FileStore {
         location,
         (files, path) -> {
           action.run(files, path);
+          return true;
+        });
+  }
+
+  /** WebHDFS has no limit on a write. Other steps may move a whole file, so they get none here. */
+  private void transfer(String location, Action action) throws IOException {
+    InterruptibleCall.awaitWithin(
+        TRANSFER_LIMIT,
+        () -> {
+          run(location, action);
           return true;
         });
   }

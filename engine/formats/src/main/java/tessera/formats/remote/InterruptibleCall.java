@@ -2,6 +2,7 @@ package tessera.formats.remote;
 
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -13,6 +14,9 @@ import java.util.concurrent.TimeoutException;
 /**
  * Runs a blocking call on another thread, so that its caller can give it up at once whatever the
  * library does with interrupts. A call that was given up may run on for a while.
+ *
+ * <p>Every call to a store's library goes through here, and fails by an {@link IOException} unless
+ * its arguments are wrong. {@link tessera.protocol.Fault} says which of those pass.
  */
 public final class InterruptibleCall {
   private static final long FIRST_CHECK_MILLIS = 400;
@@ -37,7 +41,27 @@ public final class InterruptibleCall {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptedIOException();
     }
-    return await(start(call), watch);
+    try {
+      return await(start(call), watch);
+    } catch (RuntimeException e) {
+      if (e instanceof IllegalArgumentException || e.getClass().getName().startsWith("tessera.")) {
+        throw e;
+      }
+      // Libraries report many an outage so. It must not pass for a bug of the job.
+      throw new IOException(e.toString(), e);
+    }
+  }
+
+  /** For a call whose library has no limit of its own, and which does too little to be slow. */
+  public static <T> T awaitWithin(Duration limit, Callable<T> call) throws IOException {
+    long startNanos = System.nanoTime();
+    return await(
+        call,
+        () -> {
+          if (System.nanoTime() - startNanos > limit.toNanos()) {
+            throw new IOException("there was no answer in %d s".formatted(limit.toSeconds()));
+          }
+        });
   }
 
   /** Waits until a call that was {@linkplain #start started} ends, or the caller is interrupted. */
@@ -45,7 +69,8 @@ public final class InterruptibleCall {
     return await(result, () -> {});
   }
 
-  private static <T> T await(Future<T> result, Watch watch) throws IOException {
+  /** The same, or until the watch throws. */
+  public static <T> T await(Future<T> result, Watch watch) throws IOException {
     try {
       for (long millis = FIRST_CHECK_MILLIS; ; millis = CHECK_MILLIS) {
         try {

@@ -373,7 +373,7 @@ public final class S3Files implements FileStore {
     long bytes = head.contentLength();
     var metadata = Map.of(MOVED_FROM, file(source.location(), bytes, head.eTag()).version());
     if (bytes <= COPY_PART_BYTES) {
-      source.copyTo(target, metadata);
+      source.copyTo(target, metadata, S3Settings.Patience.toCopy(bytes));
       return;
     }
     try (Upload upload = Upload.start(target, metadata)) {

@@ -4,10 +4,12 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import tessera.api.BadInputException;
 import tessera.formats.remote.InterruptibleCall;
 import tessera.formats.remote.StoreUri;
+import tessera.formats.s3.S3Settings.Patience;
 import tessera.protocol.Fault;
 
 /** A place in a bucket, and the way to make requests about it. */
@@ -31,11 +34,22 @@ record S3Key(String location, String bucket, String key) {
   private static final int HEAD_ATTEMPTS = 3;
   private static final Set<Integer> WRONG_SETTINGS = Set.of(301, 400, 401);
 
-  /** The buckets that have granted this process a request. */
-  private static final Set<String> ANSWERING = ConcurrentHashMap.newKeySet();
+  private static final Set<Integer> BUSY = Set.of(429, 503);
 
-  private static final Set<String> DAMAGED =
-      Set.of("BadDigest", "IncompleteBody", "RequestTimeout", "XAmzContentSHA256Mismatch");
+  /** One key may be out of order while the others are well. */
+  private static final Duration LONGEST_WAIT_FOR_A_TURN = Duration.ofMinutes(2);
+
+  /** When each bucket last granted this process a request. */
+  private static final Map<String, Long> GRANTED_NANOS = new ConcurrentHashMap<>();
+
+  /**
+   * The codes of errors that pass, whatever their status: an upload was damaged on its way, a clock
+   * is wrong, or the store has no room. Each kind of store has its own name for the last.
+   */
+  private static final Pattern PASSING =
+      Pattern.compile(
+          "(?i)BadDigest|IncompleteBody|RequestTimeout|XAmzContentSHA256Mismatch|RequestTimeTooSkewed"
+              + "|.*(Quota|Capacity|StorageFull|cap_exceeded|LimitExceeded|SlowDown).*");
 
   /**
    * Stands in a location for the empty name between two slashes of a key, since slashes that a user
@@ -131,13 +145,13 @@ record S3Key(String location, String bucket, String key) {
   }
 
   /** Copies in one request, which fails if this object is gone, and returns the copy's tag. */
-  String copyTo(S3Key target, Map<String, String> metadata) throws IOException {
+  String copyTo(S3Key target, Map<String, String> metadata, Patience patience) throws IOException {
     var copy = CopyObjectRequest.builder().sourceBucket(bucket).sourceKey(key);
     copy.destinationBucket(target.bucket).destinationKey(target.key);
     if (!metadata.isEmpty()) {
       copy.metadataDirective(MetadataDirective.REPLACE).metadata(metadata);
     }
-    return requireTag(send(s3 -> s3.copyObject(copy.build())).copyObjectResult().eTag());
+    return requireTag(send(patience, s3 -> s3.copyObject(copy.build())).copyObjectResult().eTag());
   }
 
   /** An object's tag, which an answer has only if the object was made. */
@@ -148,37 +162,73 @@ record S3Key(String location, String bucket, String key) {
     return tag;
   }
 
-  /** Sends a request, interruptibly, and fails as a file system would. */
   <T> T send(Request<T> request) throws IOException {
-    try {
-      T answer = InterruptibleCall.await(() -> request.send(S3Settings.client(bucket)));
-      ANSWERING.add(bucket);
-      return answer;
-    } catch (S3Exception e) {
-      if (e.awsErrorDetails() != null && "NoSuchBucket".equals(e.awsErrorDetails().errorCode())) {
-        throw new BucketDeniedException(location + ": the store denies that the bucket exists", e);
-      }
-      throw switch (e.statusCode()) {
-        case NOT_FOUND -> new NoSuchFileException(location, null, e.getMessage());
-        case FORBIDDEN -> new AccessDeniedException(location, null, whyForbidden(e));
-        default -> {
-          IOException failure = new IOException(location + ": " + e.getMessage(), e);
-          yield isAboutSettings(e) ? new Fault.UnknownStore(location).tag(failure) : failure;
+    return send(Patience.USUAL, request);
+  }
+
+  /** Sends a request, interruptibly, and fails as a file system would. */
+  <T> T send(Patience patience, Request<T> request) throws IOException {
+    return InterruptibleCall.await(
+        () -> sendUntilItsTurn(S3Settings.client(bucket, patience), request));
+  }
+
+  /** The SDK's attempts run out in a store that is only busy, and grants others meanwhile. */
+  private <T> T sendUntilItsTurn(S3Client client, Request<T> request) throws IOException {
+    long firstNanos = System.nanoTime();
+    while (true) {
+      long sentNanos = System.nanoTime();
+      try {
+        T answer = request.send(client);
+        GRANTED_NANOS.put(bucket, System.nanoTime());
+        return answer;
+      } catch (S3Exception e) {
+        if (!BUSY.contains(e.statusCode())
+            || GRANTED_NANOS.getOrDefault(bucket, sentNanos) - sentNanos <= 0
+            || sentNanos - firstNanos > LONGEST_WAIT_FOR_A_TURN.toNanos()) {
+          throw translate(e);
         }
-      };
-    } catch (SdkException | UncheckedIOException e) {
-      // Without credentials, an outage is waited for only in a bucket that has proved public.
-      Optional<SdkClientException> lack =
-          S3Settings.CREDENTIALS.lack().filter(_ -> !ANSWERING.contains(bucket));
-      IOException failure =
-          new IOException(
-              location
-                  + ": "
-                  + e.getMessage()
-                  + lack.map(why -> "; " + why.getMessage()).orElse(""),
-              e);
-      throw lack.isPresent() ? new Fault.UnknownStore(location).tag(failure) : failure;
+      } catch (SdkException | UncheckedIOException e) {
+        String lack = lack().map(why -> "; " + why.getMessage()).orElse("");
+        throw unknownIfUnsigned(new IOException(location + ": " + e.getMessage() + lack, e));
+      }
     }
+  }
+
+  /** What is neither a refusal nor tagged is an outage, and is waited for: see {@link Fault}. */
+  private IOException translate(S3Exception answer) {
+    String code =
+        answer.awsErrorDetails() == null
+            ? ""
+            : String.valueOf(answer.awsErrorDetails().errorCode());
+    IOException failure = new IOException(location + ": " + answer.getMessage(), answer);
+    if (code.equals("NoSuchBucket")) {
+      return new BucketDeniedException(
+          location + ": the store denies that the bucket exists", answer);
+    } else if (PASSING.matcher(code).matches()) {
+      return failure;
+    } else if (answer.statusCode() == NOT_FOUND) {
+      return new NoSuchFileException(location, null, answer.getMessage());
+    } else if (answer.statusCode() == FORBIDDEN) {
+      return unknownIfUnsigned(new AccessDeniedException(location, null, whyForbidden(answer)));
+    }
+    // A wrong region, or expired credentials.
+    return WRONG_SETTINGS.contains(answer.statusCode())
+        ? new Fault.UnknownStore(location).tag(failure)
+        : failure;
+  }
+
+  /** Why there are no credentials, unless the bucket has proved public. */
+  private Optional<SdkClientException> lack() {
+    return S3Settings.CREDENTIALS.lack().filter(_ -> !GRANTED_NANOS.containsKey(bucket));
+  }
+
+  /** Their source may have failed just as this process began, if the job has used the store. */
+  private IOException unknownIfUnsigned(IOException failure) {
+    if (lack().isEmpty()) {
+      return failure;
+    }
+    S3Settings.CREDENTIALS.lookSoon();
+    return new Fault.UnknownStore(location).tag(failure);
   }
 
   private static String whyForbidden(S3Exception answer) {
@@ -186,13 +236,6 @@ record S3Key(String location, String bucket, String key) {
         .lack()
         .map(lack -> "it is not public, and there are no credentials: " + lack.getMessage())
         .orElse(String.valueOf(answer.getMessage()));
-  }
-
-  /** A wrong region or expired credentials, and not an upload that was damaged on its way. */
-  private static boolean isAboutSettings(S3Exception answer) {
-    String code = answer.awsErrorDetails() == null ? null : answer.awsErrorDetails().errorCode();
-    return WRONG_SETTINGS.contains(answer.statusCode())
-        && (code == null || !DAMAGED.contains(code));
   }
 
   /** As {@link #send}, for a request to remove something that may be gone already. */

@@ -12,13 +12,13 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
+import software.amazon.awssdk.retries.api.BackoffStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import tessera.formats.hdfs.HadoopSettings;
@@ -30,11 +30,39 @@ import tessera.formats.hdfs.HadoopSettings;
 final class S3Settings {
   private static final int ATTEMPTS = 8;
 
+  /** A store that asks for fewer requests gets longer pauses from the start. */
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+
+  private static final Duration FIRST_PAUSE_IF_THROTTLED = Duration.ofMillis(500);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
+
+  /** For how long a request may move no byte. */
+  enum Patience {
+    USUAL(30),
+
+    /** Some stores are silent while they copy or join the parts of a large object. */
+    WHILE_COPYING(600);
+
+    private static final long LARGE_BYTES = 64 << 20;
+
+    private final int seconds;
+
+    Patience(int seconds) {
+      this.seconds = seconds;
+    }
+
+    static Patience toCopy(long bytes) {
+      return bytes > LARGE_BYTES ? WHILE_COPYING : USUAL;
+    }
+  }
+
+  private record Use<T>(T store, Patience patience) {}
+
   static final CredentialsIfAny CREDENTIALS =
       new CredentialsIfAny(DefaultCredentialsProvider.builder().build());
 
-  private static final Map<String, S3Client> BY_BUCKET = new HashMap<>();
-  private static final Map<Optional<SiteSettings>, S3Client> BY_SETTINGS = new HashMap<>();
+  private static final Map<Use<String>, S3Client> BY_BUCKET = new HashMap<>();
+  private static final Map<Use<Optional<SiteSettings>>, S3Client> BY_SETTINGS = new HashMap<>();
 
   static {
     // The JDK would keep five idle connections, and shake hands anew for every further request.
@@ -44,15 +72,16 @@ final class S3Settings {
   private S3Settings() {}
 
   /** This process's client for a bucket, made on first use. */
-  static synchronized S3Client client(String bucket) throws IOException {
-    S3Client client = BY_BUCKET.get(bucket);
+  static synchronized S3Client client(String bucket, Patience patience) throws IOException {
+    S3Client client = BY_BUCKET.get(new Use<>(bucket, patience));
     if (client == null) {
       try {
         Optional<SiteSettings> site =
             hasOwnEndpoint() || HadoopSettings.siteDirectory().isEmpty()
                 ? Optional.empty()
                 : SiteSettings.of(HadoopSettings.load(/* onlyForHdfs= */ true), bucket);
-        client = BY_SETTINGS.computeIfAbsent(site, S3Settings::connect);
+        client =
+            BY_SETTINGS.computeIfAbsent(new Use<>(site, patience), _ -> connect(site, patience));
       } catch (RuntimeException e) {
         // The SDK refuses a setting by many kinds of exception.
         throw new IOException(
@@ -60,15 +89,22 @@ final class S3Settings {
                 .formatted(e.getMessage()),
             e);
       }
-      BY_BUCKET.put(bucket, client);
+      BY_BUCKET.put(new Use<>(bucket, patience), client);
     }
     return client;
   }
 
-  private static S3Client connect(Optional<SiteSettings> site) {
+  private static S3Client connect(Optional<SiteSettings> site, Patience patience) {
     boolean amazon = site.isEmpty() && !hasOwnEndpoint();
     var retries =
-        AwsRetryStrategy.standardRetryStrategy().toBuilder().maxAttempts(ATTEMPTS).build();
+        AwsRetryStrategy.standardRetryStrategy().toBuilder()
+            .maxAttempts(ATTEMPTS)
+            // After one burst of errors it would make the first error of each request final.
+            .circuitBreakerEnabled(false)
+            .backoffStrategy(BackoffStrategy.exponentialDelay(FIRST_PAUSE, LONGEST_PAUSE))
+            .throttlingBackoffStrategy(
+                BackoffStrategy.exponentialDelay(FIRST_PAUSE_IF_THROTTLED, LONGEST_PAUSE))
+            .build();
     S3ClientBuilder builder = S3Client.builder();
     site.ifPresent(settings -> builder.endpointOverride(settings.endpoint()));
     return builder
@@ -84,10 +120,7 @@ final class S3Settings {
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
         .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-        .httpClientBuilder(
-            UrlConnectionHttpClient.builder()
-                .connectionTimeout(Duration.ofSeconds(3))
-                .socketTimeout(Duration.ofSeconds(30)))
+        .httpClient(new Connections(Duration.ofSeconds(patience.seconds)))
         .overrideConfiguration(
             client -> client.retryStrategy(retries).addExecutionInterceptor(new CompleteAnswers()))
         .build();

@@ -13,6 +13,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import tessera.formats.remote.InterruptibleCall;
+import tessera.formats.s3.S3Settings.Patience;
 
 /**
  * What stands for a bin on S3, where a plain delete that comes late would remove whatever has the
@@ -66,7 +67,7 @@ record Tombstone(String bin) {
   }
 
   void bury(S3Key target) throws IOException {
-    String tag = at().copyTo(target, Map.of());
+    String tag = at().copyTo(target, Map.of(), Patience.USUAL);
     target.sendRemoval(s3 -> deleteIf(s3, target, tag));
   }
 
@@ -115,7 +116,7 @@ record Tombstone(String bin) {
   /** A copy, since a plain PUT that came late would bring the bin back. */
   private S3Key makeProbe() throws IOException {
     S3Key probe = S3Key.of(bin + "/probe");
-    var _ = at().copyTo(probe, Map.of());
+    var _ = at().copyTo(probe, Map.of(), Patience.USUAL);
     return probe;
   }
 
@@ -131,7 +132,7 @@ record Tombstone(String bin) {
 
   /** Goes before {@link #deleteSoon}, and fails once the bin is gone. */
   void announceExpiringDeletes() throws IOException {
-    var _ = at().copyTo(announcement(), Map.of());
+    var _ = at().copyTo(announcement(), Map.of(), Patience.USUAL);
   }
 
   /** Fails once the bin is gone, and does nothing if it reaches the store too late. */

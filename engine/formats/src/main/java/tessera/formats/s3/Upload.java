@@ -8,21 +8,28 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.ListMultipartUploadsRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.UploadPartCopyRequest;
 import software.amazon.awssdk.services.s3.model.UploadPartRequest;
 import tessera.formats.remote.InterruptibleCall;
+import tessera.formats.s3.S3Settings.Patience;
 
 /** A multipart upload. Closing one that is not complete frees its parts, which cost money. */
 final class Upload implements AutoCloseable {
+  /** "Method Not Allowed" and "Not Implemented". */
+  private static final Set<Integer> UNSUPPORTED = Set.of(405, 501);
+
   private final S3Key at;
   private final String id;
   private final List<CompletedPart> parts = new ArrayList<>();
   private final Deque<Sending> inFlight = new ArrayDeque<>();
+  private long totalBytes;
   private boolean ended;
 
   private static final class Sending {
@@ -49,7 +56,7 @@ final class Upload implements AutoCloseable {
     return new Upload(at, started.uploadId());
   }
 
-  /** Anybody's uploads to a directory's own children; none if they may not be listed. */
+  /** Anybody's uploads to a directory's own children; none if they may not or cannot be listed. */
   static List<Upload> unfinishedIn(S3Key directory) throws IOException {
     Consumer<ListMultipartUploadsRequest.Builder> request =
         list -> list.bucket(directory.bucket()).prefix(directory.prefix());
@@ -62,6 +69,11 @@ final class Upload implements AutoCloseable {
           .toList();
     } catch (AccessDeniedException _) {
       return List.of();
+    } catch (IOException e) {
+      if (e.getCause() instanceof S3Exception answer && UNSUPPORTED.contains(answer.statusCode())) {
+        return List.of();
+      }
+      throw e;
     }
   }
 
@@ -77,6 +89,7 @@ final class Upload implements AutoCloseable {
   Optional<byte[]> startPart(byte[] bytes, int length, int mostInFlight) throws IOException {
     int number = parts.size() + inFlight.size() + 1;
     Content content = new Content(bytes, length);
+    totalBytes += length;
     inFlight.add(new Sending(bytes, InterruptibleCall.start(() -> sendPart(number, content))));
     return awaitParts(mostInFlight);
   }
@@ -110,14 +123,20 @@ final class Upload implements AutoCloseable {
             .uploadId(id)
             .partNumber(parts.size() + 1)
             .build();
-    added(source.send(s3 -> s3.uploadPartCopy(request)).copyPartResult().eTag());
+    totalBytes += end - start;
+    added(
+        source
+            .send(Patience.toCopy(end - start), s3 -> s3.uploadPartCopy(request))
+            .copyPartResult()
+            .eTag());
   }
 
   void complete() throws IOException {
     var _ = awaitParts(0);
     var end = CompleteMultipartUploadRequest.builder().bucket(at.bucket()).key(at.key());
     end.uploadId(id).multipartUpload(upload -> upload.parts(parts));
-    at.requireTag(at.send(s3 -> s3.completeMultipartUpload(end.build())).eTag());
+    at.requireTag(
+        at.send(Patience.toCopy(totalBytes), s3 -> s3.completeMultipartUpload(end.build())).eTag());
     ended = true;
   }
 

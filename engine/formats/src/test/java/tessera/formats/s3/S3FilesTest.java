@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static tessera.formats.s3.FakeS3.answer;
 
 import com.sun.net.httpserver.HttpHandler;
@@ -19,6 +20,7 @@ import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -27,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.conf.Configuration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -34,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
@@ -101,6 +105,51 @@ class S3FilesTest {
     once(Operation.DELETE, request -> answer(request, 404, body));
     files.delete(FILE);
     assertThat(store.objects).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"403, QuotaExceeded", "400, XMinioAdminBucketQuotaExceeded", "403, AccessDenied"})
+  void fullBucketIsAnOutageWhateverItsStatus(int status, String code) {
+    always(
+        Operation.PUT,
+        request -> answer(request, status, "<Error><Code>" + code + "</Code></Error>"));
+
+    assertThat(Fault.of(catchThrowable(() -> files.write(FILE, CONTENT))))
+        .isEqualTo(code.equals("AccessDenied") ? new Fault.Refused() : new Fault.Outage());
+  }
+
+  @Test
+  void burstOfRefusalsToSlowDownFailsNoMove() throws IOException {
+    Map<String, String> targets = new HashMap<>();
+    for (int part = 0; part < 96; part++) {
+      store.objects.put("old/" + part, CONTENT);
+      targets.put("s3://bucket/old/" + part, "s3://bucket/new/" + part);
+    }
+    AtomicInteger refusals = new AtomicInteger(150);
+    store.fault =
+        (_, request) -> {
+          boolean refuses = refusals.getAndDecrement() > 0;
+          if (refuses) {
+            answer(request, 503, "");
+          }
+          return refuses;
+        };
+
+    files.move(targets);
+
+    assertThat(files.list("s3://bucket/new")).hasSize(96);
+  }
+
+  @Test
+  void storeThatCannotListUploadsStillDiscards() throws IOException {
+    files.makeBin("s3://bucket/bin");
+    always(
+        Operation.GET,
+        request -> answer(request, 501, "<Error><Code>NotImplemented</Code></Error>"));
+
+    files.discard("s3://bucket/directory", List.of("file"), "s3://bucket/bin");
+
+    assertThat(store.objects).doesNotContainKey("directory/file");
   }
 
   @Test
