@@ -99,6 +99,18 @@ tests:
           - { labels: 'ALERTS{alertstate="firing", alertname="TesseraDataHasTooFewCopies", severity="warning", owner="short"}', value: 1 }
           - { labels: 'ALERTS{alertstate="firing", alertname="TesseraDataIsUnreadable", severity="critical", owner="lost"}', value: 1 }
 
+  - name: a leader that refuses requests, once no controller gets an answer from it
+    interval: 1m
+    input_series:
+      - { series: 'tessera_leader_refusing{instance="a"}', values: 1+0x20 }
+      - { series: 'tessera_leader_refusing{instance="b"}', values: 0+0x9 1+0x10 }
+    promql_expr_test:
+      - { expr: 'ALERTS{alertstate="firing", alertname="TesseraLeaderServesNothing"}', eval_time: 12m, exp_samples: [] }
+      - expr: ALERTS{alertstate="firing", alertname="TesseraLeaderServesNothing"}
+        eval_time: 18m
+        exp_samples:
+          - { labels: 'ALERTS{alertstate="firing", alertname="TesseraLeaderServesNothing", severity="critical"}', value: 1 }
+
   - name: a sound cluster, which then loses a controller, and then its leader
     interval: 1m
     input_series:

@@ -70,6 +70,15 @@ groups:
           summary: The cluster's records would not survive the loss of two controllers' disks
           description: Start the controllers that "tessera status" lists as not answering.
 
+      - alert: TesseraLeaderServesNothing
+        # Such a leader may know no jobs or data, so the rules about those are silent.
+        expr: min without (instance, pod) (tessera_leader_refusing) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The leader refuses requests
+          description: Run "tessera status" and "tessera table list", which say whether it waits for the store, for disks or for an operator.
+
       - alert: TesseraReportsNothing
         # Without a leader there are no metrics, and every other rule is silent.
         expr: absent(tessera_workers)

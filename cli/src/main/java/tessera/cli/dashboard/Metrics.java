@@ -79,6 +79,10 @@ final class Metrics {
     }
     Metrics metrics = new Metrics();
     metrics.cluster(status);
+    // A leader that is halted, or may have been replaced, still gives its status.
+    metrics
+        .gauge("leader_refusing", "1 while the leader answers not even a request for its tables.")
+        .put(Labels.EMPTY, tables.join().isPresent() ? 0 : 1);
     tables.join().orElse(List.of()).forEach(metrics::table);
     graphs.join().orElse(List.of()).forEach(metrics::graph);
     frontiers.forEach((name, totals) -> metrics.frontier(name, totals.join()));

@@ -182,6 +182,7 @@ class DashboardTest {
             line -> line.matches("# (HELP|TYPE) tessera_\\w+ .+|tessera_\\w+(\\{.+})? [-\\d.E]+"))
         .contains(
             "tessera_workers 1000.0",
+            "tessera_leader_refusing 0.0",
             "tessera_job_barrier_wait_seconds{name=\"nightly\"} 4.2",
             "tessera_job_last_round_seconds{name=\"nightly\"} 1.1",
             "tessera_table_bytes{name=\"nightly\",table=\"a \\\"table\\\"\"} 7.2E10");
@@ -206,7 +207,8 @@ class DashboardTest {
           }
         };
     assertThat(get(serve(source, Optional.empty()) + "/metrics").body())
-        .contains("tessera_workers 1000", "tessera_kept_timestamp_seconds")
+        .contains(
+            "tessera_workers 1000", "tessera_kept_timestamp_seconds", "tessera_leader_refusing 1")
         .doesNotContain("tessera_published");
   }
 
