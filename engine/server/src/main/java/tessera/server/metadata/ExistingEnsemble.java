@@ -77,6 +77,8 @@ public final class ExistingEnsemble implements Ensemble {
     credentials = cluster.credentials();
     role = cluster.ports().size() == 1 ? Role.LEADER : Role.UNKNOWN;
     passwords = credentials.passwords();
+    // A listing of all keys or chunks is one answer. Only the client limits those, to 1 MiB.
+    config.setProperty(ZKClientConfig.JUTE_MAXBUFFER, String.valueOf(Integer.MAX_VALUE / 8));
     cluster
         .zooKeeperSettings()
         .forEach((name, value) -> config.setProperty((String) name, (String) value));

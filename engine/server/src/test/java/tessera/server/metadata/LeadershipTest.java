@@ -122,6 +122,23 @@ class LeadershipTest {
   }
 
   @Test
+  void nextTermBeginsThoughAListingTakesOverAMegabyte() throws Exception {
+    MetadataStore first = lead(ensemble).take();
+    for (int batch = 0; batch < 6; batch++) {
+      Map<String, byte[]> values = new TreeMap<>();
+      for (int key = 0; key < 1000; key++) {
+        values.put(batch + "-" + key + "-" + "k".repeat(190), new byte[1]);
+      }
+      write(first, values, Set.of());
+    }
+    stopControllers();
+
+    BlockingQueue<MetadataStore> terms = lead(ensemble);
+    await().atMost(Duration.ofSeconds(60)).until(() -> !terms.isEmpty());
+    assertThat(terms.take().initial()).hasSize(6000);
+  }
+
+  @Test
   void aLaterClaimStopsEveryWriteOfTheEarlierTerm() throws Exception {
     try (Session session = ensemble.connect()) {
       Fence earlier = Fence.claim(session, layout);
