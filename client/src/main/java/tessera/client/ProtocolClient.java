@@ -193,7 +193,7 @@ public final class ProtocolClient extends Client {
     CallsByName calls = callsByName(job, ServedTable.serviceName(table));
     var direct = service(TableRequest.CODEC, TableReply.CODEC, calls, Runnable::run);
     return new TableClient(
-        service(TableRequest.CODEC, TableReply.CODEC, calls, callbacks),
+        () -> service(TableRequest.CODEC, TableReply.CODEC, calls, callbacks),
         new Stamps(() -> direct.call(new TableRequest.GetStamp()), System::nanoTime, callbacks),
         timeout,
         callbacks);

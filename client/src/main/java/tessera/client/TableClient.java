@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import tessera.api.TableReply;
 import tessera.api.TableReply.Value;
 import tessera.api.TableRequest;
@@ -20,25 +21,29 @@ import tessera.client.RequestException.Reason;
  * never stale and never undone; an update completes once it is saved, and counts once.
  */
 public final class TableClient {
-  private final ServiceClient<TableRequest, TableReply> service;
+  /** A batch waits as a whole, and updates may have to wait where reads need not. */
+  private final ServiceClient<TableRequest, TableReply> reads;
+
+  private final ServiceClient<TableRequest, TableReply> updates;
   private final Stamps stamps;
   private final Duration timeout;
   private final Executor callbacks;
   private final AtomicLong nonces = new AtomicLong(new SecureRandom().nextLong());
 
   TableClient(
-      ServiceClient<TableRequest, TableReply> service,
+      Supplier<ServiceClient<TableRequest, TableReply>> service,
       Stamps stamps,
       Duration timeout,
       Executor callbacks) {
-    this.service = service;
+    reads = service.get();
+    updates = service.get();
     this.stamps = stamps;
     this.timeout = timeout;
     this.callbacks = callbacks;
   }
 
   public CompletableFuture<OptionalLong> get(long key) {
-    return service.call(new TableRequest.Get(key)).thenApply(TableClient::valueOf);
+    return reads.call(new TableRequest.Get(key)).thenApply(TableClient::valueOf);
   }
 
   private static OptionalLong valueOf(TableReply reply) {
@@ -91,7 +96,7 @@ public final class TableClient {
 
   private CompletableFuture<Void> merge(long key, long value, TableRequest.Id id) {
     TableRequest update = new TableRequest.Update(key, value, id);
-    return service.call(update).thenAccept(reply -> requireSaved(reply, key));
+    return updates.call(update).thenAccept(reply -> requireSaved(reply, key));
   }
 
   private static void requireSaved(TableReply reply, long key) {

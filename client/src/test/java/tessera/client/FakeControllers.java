@@ -38,6 +38,11 @@ final class FakeControllers implements Scheduler, Network {
 
   int connections;
 
+  /** For how long any request but a probe keeps the controllers from answering at all. */
+  Duration work = Duration.ZERO;
+
+  private long busyUntilNanos;
+
   void leads(String address, Function<Request, Optional<Reply>> script) {
     scripts.put(
         address,
@@ -96,12 +101,15 @@ final class FakeControllers implements Scheduler, Network {
         } else if (unwrap(Frames.decode(head).message()) instanceof Message.ClientRequest ask) {
           if (!(ask.request() instanceof Request.Specify)) {
             deliveries.add(address);
+            if (busyUntilNanos <= nowNanos) {
+              busyUntilNanos = nowNanos + work.toNanos();
+            }
           }
           scripts
               .get(address)
               .apply(ask.request())
               .map(reply -> Frames.head(new Message.ClientReply(ask.id(), reply)))
-              .ifPresent(frame -> receiver.received(this, frame));
+              .ifPresent(frame -> onceIdle(() -> receiver.received(this, frame)));
         }
       }
 
@@ -110,6 +118,14 @@ final class FakeControllers implements Scheduler, Network {
         receiver.closed(this);
       }
     };
+  }
+
+  private void onceIdle(Runnable answer) {
+    if (busyUntilNanos > nowNanos) {
+      schedule(Duration.ofNanos(busyUntilNanos - nowNanos), answer);
+    } else {
+      answer.run();
+    }
   }
 
   private static Message unwrap(Message message) {

@@ -37,6 +37,13 @@ class LeaderConnectionTest {
   }
 
   @Test
+  void requestThatKeepsTheLeaderSilentForLongIsAnsweredInTheEnd() {
+    cluster.leads("a", _ -> Optional.of(SERVED));
+    cluster.work = Duration.ofSeconds(7);
+    assertThat(ask(TIMEOUT)).isCompletedWithValue(SERVED);
+  }
+
+  @Test
   void aPausedLeaderIsLeftForItsSuccessor() {
     cluster.leads("a", _ -> Optional.of(SERVED));
     ask(Duration.ofSeconds(1));

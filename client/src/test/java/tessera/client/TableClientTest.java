@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import tessera.api.TableReply;
 import tessera.api.TableRequest;
@@ -47,6 +50,38 @@ class TableClientTest {
     assertThat(table.update(1, 1, "post-\ud83d\ude00")).isNotCompletedExceptionally();
   }
 
+  @Test
+  void readIsAnsweredWhileAnUpdateOfTheSameMomentWaits() {
+    List<Runnable> lingering = new ArrayList<>();
+    Reply value = new Reply.Served(List.of(TableReply.CODEC.encode(new TableReply.Value(5))));
+    Function<List<byte[]>, CompletableFuture<Reply>> takesOnlyReads =
+        call ->
+            call.stream()
+                    .map(TableRequest.CODEC::decode)
+                    .allMatch(TableRequest.Get.class::isInstance)
+                ? CompletableFuture.completedFuture(value)
+                : reply;
+    TableClient table =
+        new TableClient(
+            () ->
+                new ServiceClient<>(
+                    TableRequest.CODEC,
+                    TableReply.CODEC,
+                    takesOnlyReads,
+                    lingering::add,
+                    Runnable::run),
+            new Stamps(() -> stamp, () -> 0, Runnable::run),
+            Duration.ofDays(1),
+            Runnable::run);
+
+    CompletableFuture<Void> update = table.update(1, 1, "id");
+    CompletableFuture<OptionalLong> read = table.get(7);
+    lingering.forEach(Runnable::run);
+
+    assertThat(read).isCompletedWithValue(OptionalLong.of(5));
+    assertThat(update).isNotDone();
+  }
+
   private CompletableFuture<Void> updateAfterWaiting(Duration timeout) {
     CompletableFuture<Void> update = table(timeout).update(1, 1);
     stamp.complete(new TableReply.Stamp(7));
@@ -58,7 +93,7 @@ class TableClientTest {
         new ServiceClient<>(
             TableRequest.CODEC, TableReply.CODEC, _ -> reply, Runnable::run, Runnable::run);
     Stamps stamps = new Stamps(() -> stamp, () -> 0, Runnable::run);
-    return new TableClient(service, stamps, timeout, Runnable::run);
+    return new TableClient(() -> service, stamps, timeout, Runnable::run);
   }
 
   private static void assertFailsAs(CompletableFuture<Void> update, Reason reason) {
