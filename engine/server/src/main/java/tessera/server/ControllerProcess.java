@@ -92,6 +92,7 @@ public record ControllerProcess(
             name,
             new SecureRandom().nextLong(),
             ProcessHandle.current().pid(),
+            Runtime.getRuntime().maxMemory(),
             state.path.toString(),
             dashboard,
             cluster.controllers(),

@@ -65,6 +65,7 @@ public final class Cluster {
   private final Map<Machine, Member> members = new HashMap<>();
   private int names;
   private long controllersStarted;
+  private long controllerHeapBytes = 4L << 30;
   private String defaultStore;
   private String markedStore = "";
   private List<String> outsideServers = List.of();
@@ -272,6 +273,7 @@ public final class Cluster {
               machine.name(),
               incarnation,
               1,
+              controllerHeapBytes,
               STATE,
               "",
               addresses(),
@@ -294,6 +296,11 @@ public final class Cluster {
   /** Sets the cluster's default for {@code --store}, as its controllers know it. */
   public void setDefaultStore(String location) {
     defaultStore = location;
+  }
+
+  /** For the controllers that start from now on. */
+  public void setControllerHeap(long bytes) {
+    controllerHeapBytes = bytes;
   }
 
   /** Marks the default store, as the command that sets it does. Controllers learn as they start. */

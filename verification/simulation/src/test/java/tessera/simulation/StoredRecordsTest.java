@@ -25,6 +25,7 @@ import tessera.protocol.JobState;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Status;
+import tessera.testkit.cluster.SimulatedClient;
 import tessera.testkit.cluster.Submission;
 import tessera.testkit.world.Machine;
 import tessera.testkit.world.World;
@@ -183,6 +184,30 @@ class StoredRecordsTest extends ServingCluster {
 
     back.run();
     await(() -> !versionsRead.isEmpty());
+  }
+
+  @Test
+  void submitterIsToldIfTheStoreFailsJustAsItsJobIsRecorded() {
+    awaitDone(publish());
+    int before = jobsRecorded();
+    var patient = new SimulatedClient(cluster, "patient", 1000 * SECOND);
+    patient.ask(new Request.Submit(spec(List.of()).withStore(STORE)), replies::add);
+    await(() -> jobsRecorded() > before);
+    leader().refuseSharedWrites();
+
+    await(() -> !replies.isEmpty());
+
+    assertThat(replies.getFirst())
+        .isInstanceOf(Reply.OutcomeUnknown.class)
+        .asString()
+        .contains("job runs", "cannot keep its records");
+  }
+
+  private int jobsRecorded() {
+    return (int)
+        cluster.ensemble().metadata().keySet().stream()
+            .filter(key -> key.matches("job-\\d+"))
+            .count();
   }
 
   private void serveCounters() {

@@ -41,7 +41,7 @@ final class Admissions {
   private static final int MAX_ABORTED = 50;
 
   /** As long as a driver waits for a store that is away. */
-  private static final Duration STORE_PATIENCE = Duration.ofSeconds(150);
+  static final Duration STORE_PATIENCE = Duration.ofSeconds(150);
 
   /**
    * An admission that was cancelled or lost its driver. A new leader knows only of a cancel, from

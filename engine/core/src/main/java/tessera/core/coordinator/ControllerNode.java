@@ -350,8 +350,15 @@ public final class ControllerNode {
       client.accept(new Reply.Accepted());
     } else {
       Leader leading = leader;
-      Consumer<Reply> counted = leading.requestMeter.counting(request, client);
-      open.admit(from, asker, request, counted, admitted -> leading.answer(request, who, admitted));
+      Consumer<Consumer<Reply>> handler =
+          to ->
+              open.admit(
+                  from,
+                  asker,
+                  request,
+                  leading.requestMeter.counting(request, to),
+                  admitted -> leading.answer(request, who, admitted));
+      leading.admitCopy(from, ask, client, handler);
     }
   }
 

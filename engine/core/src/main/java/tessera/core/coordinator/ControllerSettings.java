@@ -19,6 +19,7 @@ public record ControllerSettings(
     String name,
     long incarnation,
     long pid,
+    long heapBytes,
     String stateDirectory,
     String dashboard,
     List<String> controllers,

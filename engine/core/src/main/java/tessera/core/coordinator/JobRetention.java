@@ -7,7 +7,6 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import tessera.core.coordinator.job.JobRun;
 import tessera.core.coordinator.job.Jobs;
-import tessera.core.metadata.Term;
 import tessera.protocol.Event;
 import tessera.protocol.Reply;
 
@@ -16,22 +15,20 @@ import tessera.protocol.Reply;
  *
  * @param isReserved tells the names whose jobs must be left alone for now
  */
-record JobRetention(Term term, Jobs jobs, Predicate<String> isReserved) {
+record JobRetention(Jobs jobs, Predicate<String> isReserved) {
   private static final int MAX_STOPPED = 50;
 
   /** Of jobs that cannot be forgotten: those under way, and failed ones that hold updates. */
   private static final int MAX_KEPT = 200;
 
-  private static final long MAX_METADATA_BYTES = 128 << 20;
-
-  /** With more metadata than this, stopped jobs lose their older events. */
-  private static final long TRIM_EVENTS_BYTES = 16 << 20;
+  /** Once the records take this part of their budget, stopped jobs lose their older events. */
+  private static final int TRIM_EVENTS_FRACTION = 8;
 
   /** One write can change only so many keys. */
   private static final int MAX_FORGOTTEN_AT_ONCE = 10;
 
   void trimEvents() {
-    if (term.storedBytes() > TRIM_EVENTS_BYTES) {
+    if (jobs.budget.usedBytes() > jobs.budget.limitBytes() / TRIM_EVENTS_FRACTION) {
       jobs.all().stream()
           .filter(job -> job.hasStopped() && !isReserved.test(job.name()))
           .forEach(job -> job.metadata().events.trim());
@@ -41,14 +38,15 @@ record JobRetention(Term term, Jobs jobs, Predicate<String> isReserved) {
   /** The refusal of a new job, if there is no room for it beside so many open submissions. */
   Optional<Reply> checkRoom(int open) {
     long kept = jobs.all().stream().filter(job -> !isDisposable(job)).count() + open;
-    long bytes = term.storedBytes();
-    if (kept >= MAX_KEPT || bytes > MAX_METADATA_BYTES) {
+    long bytes = jobs.budget.usedBytes();
+    long limit = jobs.budget.limitBytes();
+    if (kept >= MAX_KEPT || bytes > limit) {
       return Optional.of(
           Reply.badInput(
               ("the controllers have no room for another job: they keep %d that have not ended, of"
                       + " at most %d, and %d MiB of metadata, of at most %d; cancel waiting or failed"
-                      + " jobs, or drop tables")
-                  .formatted(kept, MAX_KEPT, bytes >> 20, MAX_METADATA_BYTES >> 20)));
+                      + " jobs, drop tables, or give the controllers more memory")
+                  .formatted(kept, MAX_KEPT, bytes >> 20, limit >> 20)));
     }
     return Optional.empty();
   }

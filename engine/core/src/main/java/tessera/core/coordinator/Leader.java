@@ -22,6 +22,7 @@ import tessera.core.health.HealthLedger;
 import tessera.core.jar.JarDirectory;
 import tessera.core.metadata.EventLog;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.RecordBudget;
 import tessera.core.metadata.Requester;
 import tessera.core.metadata.Term;
 import tessera.core.published.ShardClient;
@@ -81,6 +82,7 @@ final class Leader {
   private final LeadershipCheck leadershipCheck;
   private final JobRequests jobRequests;
   private final Refusals refusals;
+  private final RequestCopies copies = new RequestCopies();
   private final ResultChecks resultChecks;
   private final TableRequests tables;
   private final StatusReporter reporter;
@@ -114,6 +116,7 @@ final class Leader {
             health,
             store,
             catalog,
+            new RecordBudget(term, node.settings.heapBytes()),
             node.shuffleSettings);
     jars = new JarRetention(term, node.jars, node.controllers);
     checkpointJars =
@@ -129,7 +132,7 @@ final class Leader {
     var directories = new StoreDirectories(environment);
     backups =
         new BackupRequests(term, clock, store, directories, catalog, health, jobs, submissions);
-    leadershipCheck = new LeadershipCheck(term);
+    leadershipCheck = new LeadershipCheck(term, environment.scheduler());
     refusals = new Refusals(term);
     jobRequests = new JobRequests(environment.scheduler(), jobs, submissions);
     resultChecks = new ResultChecks(environment, catalog.results);
@@ -379,6 +382,19 @@ final class Leader {
 
   void lost(String address) {
     jobs.all().forEach(job -> job.lost(address));
+  }
+
+  /** During an outage of the store, it is by a copy of its request that a client learns of it. */
+  void admitCopy(
+      Connection from,
+      Message.ClientRequest ask,
+      Consumer<Reply> client,
+      Consumer<Consumer<Reply>> handler) {
+    if (term.gate().problem().isEmpty()) {
+      copies.admit(from, ask, client, handler);
+    } else {
+      handler.accept(client);
+    }
   }
 
   void answer(Request request, Requester who, Consumer<Reply> asker) {

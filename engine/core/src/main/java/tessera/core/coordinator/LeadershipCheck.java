@@ -9,6 +9,7 @@ import tessera.core.metadata.Term;
 import tessera.core.spi.RecordGate.Need;
 import tessera.protocol.Reply;
 import tessera.protocol.Request;
+import tessera.protocol.spi.Scheduler;
 
 /**
  * Delays replies that a client would take as final until a write to the metadata store shows that
@@ -19,9 +20,11 @@ import tessera.protocol.Request;
  */
 final class LeadershipCheck {
   private final Term term;
+  private final Scheduler scheduler;
   private final Set<Consumer<Reply>> waiting = new LinkedHashSet<>();
 
-  LeadershipCheck(Term term) {
+  LeadershipCheck(Term term, Scheduler scheduler) {
+    this.scheduler = scheduler;
     this.term = term;
   }
 
@@ -47,6 +50,17 @@ final class LeadershipCheck {
         .ifPresentOrElse(
             need -> term.gate().await(need, () -> answer(client, reply)),
             () -> answer(client, reply));
+    if (request instanceof Request.Submit submit && waiting.contains(client)) {
+      String job = submit.spec().name();
+      scheduler.schedule(Admissions.STORE_PATIENCE, () -> answer(client, notStored(job)));
+    }
+  }
+
+  /** The store failed just as the job was recorded, so it is too late to refuse it. */
+  private Reply notStored(String job) {
+    return new Reply.OutcomeUnknown(
+        "%s runs, but would be lost with the controllers, since %s; follow it with --attach, or cancel it"
+            .formatted(job, term.gate().problem()));
   }
 
   /**

@@ -135,7 +135,7 @@ final class Submissions {
     this.store = store;
     this.catalog = catalog;
     this.jobs = jobs;
-    retention = new JobRetention(term, jobs, this::isReserved);
+    retention = new JobRetention(jobs, this::isReserved);
     forgottenResults = new ForgottenResults(term);
     erased = new PastSubmissions(term, "erased-jobs");
     cancelled = new PastSubmissions(term, "cancelled-submissions");

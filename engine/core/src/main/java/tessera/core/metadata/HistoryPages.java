@@ -14,14 +14,19 @@ public final class HistoryPages {
   private final String prefix;
 
   /** The term holds the pages that it inherited, so those are not copied here. */
-  private final Map<String, Supplier<byte[]>> pages = new TreeMap<>();
+  private final Map<String, Page> pages = new TreeMap<>();
+
+  private record Page(int bytes, Supplier<byte[]> content) {}
 
   HistoryPages(Term term, String prefix) {
     this.term = term;
     this.prefix = prefix;
-    for (String key : term.inheritedUnder(prefix, byte[].class).keySet()) {
-      pages.put(key, () -> term.inherited(key, byte[].class).orElseThrow());
-    }
+    term.inheritedUnder(prefix, byte[].class)
+        .forEach(
+            (key, page) ->
+                pages.put(
+                    key,
+                    new Page(page.length, () -> term.inherited(key, byte[].class).orElseThrow())));
   }
 
   public String newKey() {
@@ -29,14 +34,19 @@ public final class HistoryPages {
   }
 
   public void put(String key, byte[] page, Term.Changes changes) {
-    pages.put(key, () -> page);
+    pages.put(key, new Page(page.length, () -> page));
     changes.put(key, byte[].class, page);
+  }
+
+  long bytes() {
+    return pages.values().stream().mapToLong(Page::bytes).sum();
   }
 
   /** The pages, end to end. */
   public byte[] read(List<String> keys) {
     ByteArrayOutputStream value = new ByteArrayOutputStream();
-    keys.forEach(key -> value.writeBytes(Objects.requireNonNull(pages.get(key), key).get()));
+    keys.forEach(
+        key -> value.writeBytes(Objects.requireNonNull(pages.get(key), key).content.get()));
     return value.toByteArray();
   }
 

@@ -37,6 +37,10 @@ public final class RecordedListing {
         .toList();
   }
 
+  long bytes() {
+    return pages.bytes();
+  }
+
   /** Writes are in order, so whatever is later recorded of the load implies this. */
   public void record(ListingSummary summary, List<byte[]> encoded) {
     List<String> keys = new ArrayList<>();

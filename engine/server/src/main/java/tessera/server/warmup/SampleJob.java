@@ -131,7 +131,17 @@ final class SampleJob implements IdleWarmup.Work {
     List<String> controllers = List.of(CONTROLLER);
     var settings =
         new ControllerSettings(
-            "controller", 1, 0, "/controller", "", controllers, () -> "", "", "", "");
+            "controller",
+            1,
+            0,
+            WORKER_HEAP_BYTES,
+            "/controller",
+            "",
+            controllers,
+            () -> "",
+            "",
+            "",
+            "");
     launchers.add(new InProcessLauncher(scheduler, this::startDriver));
     var controller =
         new ControllerNode(

@@ -24,6 +24,7 @@ import tessera.core.driver.EventFields;
 import tessera.core.driver.program.History;
 import tessera.core.health.BrokenPaths;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.RecordBudget;
 import tessera.core.metadata.Term;
 import tessera.core.output.Publication;
 import tessera.core.process.ProcessPool;
@@ -75,9 +76,6 @@ final class Epoch {
 
   private static final long WORTH_LOGGING_NANOS = 100_000_000;
 
-  /** The leader holds the history, and writes it to the metadata store with every checkpoint. */
-  private static final long MAX_HISTORY_BYTES = 256 << 20;
-
   final Barrier barrier;
   final Rebalancing rebalancing;
   final EpochPublishedTables tables;
@@ -91,6 +89,7 @@ final class Epoch {
   private final Stalls stalls;
   private final UsageSampler usageSampler;
   private final RepeatedLoad repeatedLoad;
+  private final RecordBudget budget;
 
   /** Has every member, also one that owns nothing. */
   private final Map<Member, Integer> partitionCounts = new HashMap<>();
@@ -126,8 +125,10 @@ final class Epoch {
       Rebalancing rebalancing,
       EpochPublishedTables tables,
       RepeatedLoad repeatedLoad,
+      RecordBudget budget,
       ProcessPool.Lease driver) {
     this.repeatedLoad = repeatedLoad;
+    this.budget = budget;
     this.metadata = metadata;
     this.barrier = barrier;
     this.checkpoints = checkpoints;
@@ -149,6 +150,7 @@ final class Epoch {
     Optional<Manifest> from = checkpoints.epochBegan(barrier);
     round = from.map(Manifest::round).orElse(0L);
     history = checkpoints.restoredHistory();
+    budget.hold(metadata, history.bytes());
     unreplayed.addAll(history.entries());
     var start =
         new DriverEpoch.Start(
@@ -224,8 +226,7 @@ final class Epoch {
               () -> send(new DriverMessage.KeptOpened(tables.open(need, plan.members()))));
       case DriverMessage.WriteKept kept -> tables.write(kept, barrier, this::stepDone);
       case DriverMessage.Listed listed -> {
-        metadata.listing.record(listed.summary(), listed.pages());
-        return Assignment.forInputOf(listed.bytes(), metadata).map(Repartition::new);
+        return listed(listed);
       }
       case DriverMessage.LightInput(long bytes) -> {
         return Assignment.forLightInputOf(bytes, metadata).map(Repartition::new);
@@ -291,6 +292,22 @@ final class Epoch {
           throw new IllegalStateException("an epoch admits no job");
     }
     return Optional.empty();
+  }
+
+  private Optional<Outcome> listed(DriverMessage.Listed listed) {
+    long bytes = listed.pages().stream().mapToLong(page -> page.length).sum();
+    Optional<String> refusal = budget.refusalOfListing(metadata, bytes);
+    if (refusal.isPresent()) {
+      return fail(
+          "the list of its input files takes %s; or join the files into fewer"
+              .formatted(refusal.get()));
+    }
+    metadata.listing.record(listed.summary(), listed.pages());
+    return Assignment.forInputOf(listed.bytes(), metadata).map(Repartition::new);
+  }
+
+  private static Optional<Outcome> fail(String message) {
+    return Optional.of(new Failed(new Failure(Failure.Kind.ERROR, message, "")));
   }
 
   private List<byte[]> nextEntries() {
@@ -446,11 +463,11 @@ final class Epoch {
 
   private Optional<Outcome> reached(DriverMessage.Reached reached) {
     history = history.apply(reached.history());
-    if (history.bytes() > MAX_HISTORY_BYTES) {
-      String message =
-          "%s: the aggregates and files that it has seen take over %d MiB, and must be kept for a recovery; run its rounds in Controller.loop, which keeps only the last step's"
-              .formatted(driverPlace, MAX_HISTORY_BYTES >> 20);
-      return Optional.of(new Failed(new Failure(Failure.Kind.ERROR, message, "")));
+    Optional<String> refusal = budget.reserveHistory(metadata, history.bytes());
+    if (refusal.isPresent()) {
+      return fail(
+          "%s: the aggregates and files that it has seen must be kept for a recovery. They take %s; or run its rounds in Controller.loop, which keeps only the last step's"
+              .formatted(driverPlace, refusal.get()));
     }
     round = reached.round();
     DriverEpoch.Results results = reached.results();
@@ -476,6 +493,7 @@ final class Epoch {
     // The driver is kept for another epoch or job, unless this job has failed or was cancelled.
     driver.release(finished || !jobIsOver);
     tables.close();
+    budget.release(metadata);
   }
 
   /** What holds the epoch up, other than its workers; or empty. */

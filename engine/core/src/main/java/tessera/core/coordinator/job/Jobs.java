@@ -18,6 +18,7 @@ import tessera.core.health.HealthLedger;
 import tessera.core.health.JobHealth;
 import tessera.core.job.Schemas;
 import tessera.core.metadata.JobMetadata;
+import tessera.core.metadata.RecordBudget;
 import tessera.core.metadata.Term;
 import tessera.core.process.ProcessPool;
 import tessera.core.rpc.Peers;
@@ -50,6 +51,7 @@ public final class Jobs {
   private final Store store;
   private final Catalog catalog;
   private final ShuffleSettings shuffleSettings;
+  public final RecordBudget budget;
   public final StorageCleanup storageCleanup;
   private final MemberRanks ranks = new MemberRanks();
   private final Map<String, JobRun> byName = new LinkedHashMap<>();
@@ -64,6 +66,7 @@ public final class Jobs {
       HealthLedger ledger,
       Store store,
       Catalog catalog,
+      RecordBudget budget,
       ShuffleSettings shuffleSettings) {
     this.environment = environment;
     this.clock = clock;
@@ -74,6 +77,7 @@ public final class Jobs {
     this.ledger = ledger;
     this.store = store;
     this.catalog = catalog;
+    this.budget = budget;
     this.shuffleSettings = shuffleSettings;
     storageCleanup = new StorageCleanup(environment, term, store);
   }
@@ -195,6 +199,7 @@ public final class Jobs {
         new Rebalancing(ledger, health, metadata, barrier, checkpoints, executors, members),
         new EpochPublishedTables(catalog, store, metadata),
         repeatedLoad,
+        budget,
         drivers.acquire(DriverMessage.demand(metadata.spec()), driver));
   }
 
