@@ -35,6 +35,7 @@ class RecordBudgetTest extends ServingCluster {
   private static final int AGGREGATE_BYTES = 200 << 10;
 
   private long mostRecordedBytes;
+  private boolean waits;
 
   @BeforeEach
   void serveOnASmallHeap() {
@@ -69,6 +70,19 @@ class RecordBudgetTest extends ServingCluster {
     assertThat(get("job")).isEqualTo(101);
     descend("small", 1);
     assertThat(awaitEnd("small").state()).isEqualTo(JobState.DONE);
+  }
+
+  @Test
+  void jobThatFitsDoesNotFailForALaterOne() {
+    waits = true;
+    descend("first", 13);
+    await(() -> mostRecordedBytes > 12 * AGGREGATE_BYTES);
+    descend("second", 40);
+    assertThat(awaitEnd("second").state()).isEqualTo(JobState.FAILED);
+
+    waits = false;
+
+    assertThat(awaitEnd("first").state()).isEqualTo(JobState.DONE);
   }
 
   @Test
@@ -120,12 +134,17 @@ class RecordBudgetTest extends ServingCluster {
     Aggregate<byte[]> large = tables.aggregate("large", Codec.BYTES, (first, _) -> first);
     var fill =
         tables.kernel("fill", partition -> partition.update(large, new byte[AGGREGATE_BYTES]));
+    var idle = tables.kernel("idle", _ -> {});
     return controller -> {
       for (int round = 0; round < rounds; round++) {
         controller.round(fill);
         IntStream.range(0, 50).forEach(_ -> world.compute());
         var _ = controller.get(large);
       }
+      while (waits) {
+        world.compute();
+      }
+      controller.round(idle);
     };
   }
 }

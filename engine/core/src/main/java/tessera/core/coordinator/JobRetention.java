@@ -21,14 +21,14 @@ record JobRetention(Jobs jobs, Predicate<String> isReserved) {
   /** Of jobs that cannot be forgotten: those under way, and failed ones that hold updates. */
   private static final int MAX_KEPT = 200;
 
-  /** Once the records take this part of their budget, stopped jobs lose their older events. */
-  private static final int TRIM_EVENTS_FRACTION = 8;
+  /** With more metadata than this, or half its budget, stopped jobs lose their older events. */
+  private static final long TRIM_EVENTS_BYTES = 16 << 20;
 
   /** One write can change only so many keys. */
   private static final int MAX_FORGOTTEN_AT_ONCE = 10;
 
   void trimEvents() {
-    if (jobs.budget.usedBytes() > jobs.budget.limitBytes() / TRIM_EVENTS_FRACTION) {
+    if (jobs.budget.usedBytes() > Math.min(TRIM_EVENTS_BYTES, jobs.budget.limitBytes() / 2)) {
       jobs.all().stream()
           .filter(job -> job.hasStopped() && !isReserved.test(job.name()))
           .forEach(job -> job.metadata().events.trim());

@@ -22,7 +22,7 @@ public final class RecordBudget {
   /** A snapshot is one array. */
   private static final long MOST_BYTES = 1L << 30;
 
-  /** So that no ordinary job fails for what others hold. */
+  /** A job may grow by this much unasked, so that it does not fail for what others have taken. */
   private static final long FREE_BYTES = 256 << 10;
 
   private final Term term;
@@ -62,10 +62,11 @@ public final class RecordBudget {
   public Optional<String> reserveHistory(JobMetadata job, long latestBytes) {
     // A loop's pages hold the states of several checkpoints.
     long bytes = Math.max(latestBytes, job.historyPages.bytes());
-    long more = bytes - historyBytes.getOrDefault(job, 0L);
-    Optional<String> refusal =
-        more > 0 ? refusal(job, bytes, job.listing.bytes()) : Optional.empty();
-    if (refusal.isEmpty() && more > 0) {
+    if (bytes - historyBytes.getOrDefault(job, 0L) <= FREE_BYTES) {
+      return Optional.empty();
+    }
+    Optional<String> refusal = refusal(job, bytes, job.listing.bytes());
+    if (refusal.isEmpty()) {
       hold(job, bytes);
     }
     return refusal;
@@ -77,16 +78,13 @@ public final class RecordBudget {
   }
 
   private Optional<String> refusal(JobMetadata job, long history, long listing) {
-    if (history + listing <= FREE_BYTES) {
-      return Optional.empty();
-    }
     long others =
         usedBytes() - job.historyPages.bytes() - unrecordedBytes(job) - job.listing.bytes();
     long room = Math.max(FREE_BYTES, (limitBytes - others) / 4 * 3);
-    String why =
-        "more than the %.1f MiB that the controllers have room for. An eighth of their heap is for records, of which other jobs and tables take %d MiB. Give them more memory, or cancel failed jobs";
     return history + listing > room
-        ? Optional.of(why.formatted(room / 1048576.0, others >> 20))
+        ? Optional.of(
+            "more than the %.1f MiB that the controllers have room for. An eighth of their heap is for records, of which other jobs and tables take %d MiB. Give them more memory, or cancel failed jobs"
+                .formatted(room / 1048576.0, others >> 20))
         : Optional.empty();
   }
 }

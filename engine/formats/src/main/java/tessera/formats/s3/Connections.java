@@ -51,7 +51,7 @@ final class Connections implements SdkHttpClient {
       @Override
       public HttpExecuteResponse call() throws IOException {
         // Only an interrupt of a virtual thread ends a write that is blocked beneath TLS.
-        var answer = new FutureTask<>(upload::call);
+        var answer = new FutureTask<>(upload);
         Thread.startVirtualThread(answer);
         return InterruptibleCall.await(answer, () -> requireProgress(movedNanos.get()));
       }
