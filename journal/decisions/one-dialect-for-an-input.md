@@ -24,7 +24,7 @@ One line could decide: the first of any part bound that part anew, and any one s
 | Where `NA` is null | Only if both columns have URLs | In any crawl: links from pages to countries would lose Namibia |
 | A link between two words in a crawl | `--no-header` keeps it, as 0.4.0 documents. A rule of dashes and `(300 rows)` stay bad even so | No way to keep it: files that 0.4.0 read rightly would have no option |
 | A line without a URL that has a weight | A link, since no header or footer has one | A bad record: that refused a graph of mixed ids whose first part had only URLs |
-| When an input is a crawl | Lines with URLs outnumber the others, of which two may differ | A tie counts. That refused DuckDB's example of two links, one between words |
+| When an input is a crawl | All its first links have two URLs, but for two stray lines and two odd ids | Half of them do. That refused the simulator's graph, in which one id in five is a user's, and DuckDB's example of two links |
 | An exponent that hides digits | Accepted as R and Java write it | Any whole value: a spreadsheet's `1.23457E+11` would join pages |
 
 ## What is left

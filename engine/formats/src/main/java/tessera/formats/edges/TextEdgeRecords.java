@@ -164,7 +164,10 @@ final class TextEdgeRecords extends EdgeRecords {
                   remedy));
     } else if (crawl && StrayHeaders.isDecoration(source, target)) {
       throw new BadRecordException("a URL, as the first links have");
-    } else if (crawl && !statesNoHeader && !isWeighed(batch, record) && !hasUrl(batch, record)) {
+    } else if ((onlyUrls || (crawl && !(source + target).matches(".*[0-9].*")))
+        && !statesNoHeader
+        && !isWeighed(batch, record)
+        && !hasUrl(batch, record)) {
       throw new BadRecordException(
           "a URL, as the first links have (for a header, %s)".formatted(remedy));
     }

@@ -38,6 +38,11 @@ public final class TextBinding {
   private static final Pattern ONLY_SOURCE_QUOTED = Pattern.compile("\"[^\"#\t]++\"\t[^\"\\s]");
   private static final Pattern ID_BEFORE_SEPARATOR = Pattern.compile("#[^#\\s]\\S*?[\001;|,]");
 
+  private static final Pattern PAGE_OR_NULL = Pattern.compile("(?s).*[:/].*|NA|NULL|\\\\N|");
+
+  /** How many of a crawl's first lines may be stray, and how many may have one odd id. */
+  private static final int ODD_LINES = 2;
+
   /** How many first lines show the usual shape. Any odd one among them is outnumbered. */
   private static final int SHAPED = 5;
 
@@ -315,7 +320,10 @@ public final class TextBinding {
     return new Dialect(splitting, separator, comment, quotes, padded, Optional.empty(), Ids.OTHER);
   }
 
-  /** Leaves out what may be a header, a rule or a footer, and allows for two more stray lines. */
+  /**
+   * Leaves out what may be a header, a rule or a footer. Beside other ids, a stray line has no
+   * digit.
+   */
   private Ids idsIn(List<String> records, char separator) {
     List<List<String>> lines =
         records.stream()
@@ -325,14 +333,23 @@ public final class TextBinding {
             .toList();
     Predicate<List<String>> hasUrl = ids -> ids.stream().anyMatch(FirstLines::isUrl);
     List<List<String>> urls = lines.stream().filter(hasUrl).toList();
-    Predicate<List<String>> isOther =
-        ids -> !ids.contains("") && !ids.getFirst().matches("[-+=(].*");
-    if (lines.stream().filter(hasUrl.negate().and(isOther)).distinct().count()
-        < Math.min(3, urls.size())) {
-      Predicate<String> isPage = id -> FirstLines.isUrl(id) || id.matches("|NA|NULL|\\\\N");
-      return content.areLinks() && FirstLines.most(urls, ids -> ids.stream().allMatch(isPage))
-          ? Ids.ONLY_URLS
-          : Ids.URLS;
+    List<String> strays =
+        lines.stream()
+            .filter(hasUrl.negate().and(ids -> !ids.contains("")))
+            .map(ids -> String.join(" ", ids))
+            .filter(line -> !line.matches("[-+=(].*"))
+            .distinct()
+            .toList();
+    long mixed =
+        urls.stream()
+            .filter(ids -> !ids.stream().allMatch(PAGE_OR_NULL.asMatchPredicate()))
+            .count();
+    if (strays.size() <= Math.min(ODD_LINES, urls.size() - 1)) {
+      if (content.areLinks() && mixed <= ODD_LINES && 2 * mixed < urls.size()) {
+        return Ids.ONLY_URLS;
+      } else if (strays.stream().noneMatch(line -> line.matches(".*[0-9].*"))) {
+        return Ids.URLS;
+      }
     }
     return lines.stream().flatMap(List::stream).anyMatch(Doubts::isDigits)
         ? Ids.NUMBERS
