@@ -124,7 +124,11 @@ final class LeaseBatch {
     for (int at = 0; at < crawls.size() && !more && !full(); at++) {
       more = takeInTurns(crawls.get(at));
     }
-    if (wanted.crawl().isEmpty() && !crawls.isEmpty() && !(full() && urls.isEmpty())) {
+    // A partition that had no share of this call has used no turn.
+    if (wanted.crawl().isEmpty()
+        && asked.queues() > 0
+        && !crawls.isEmpty()
+        && !(full() && urls.isEmpty())) {
       queues.putLast(crawls.getFirst());
     }
     return more;

@@ -3,6 +3,7 @@ package tessera.frontier.grpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.frontier.grpc.Stubs.discovered;
 
+import crawlercommons.urlfrontier.Urlfrontier.AnyCrawlID;
 import crawlercommons.urlfrontier.Urlfrontier.GetParams;
 import crawlercommons.urlfrontier.Urlfrontier.URLInfo;
 import crawlercommons.urlfrontier.Urlfrontier.URLItem;
@@ -20,8 +21,9 @@ class TurnsTest {
   private static final List<String> CRAWLS = List.of("one", "other");
 
   @ParameterizedTest
-  @CsvSource({"64, 32", "90, 16", "20, 1"})
-  void everyReadyHostOfCrawlsThatAlternateHasATurn(int partitions, int queues) throws Exception {
+  @CsvSource({"64, 32, false", "90, 16, false", "20, 1, false", "16, 8, true", "20, 1, true"})
+  void everyReadyHostOfCrawlsThatAlternateHasATurn(int partitions, int queues, boolean anyCrawl)
+      throws Exception {
     FakeFrontier frontier = new FakeFrontier(partitions);
     Set<String> served = new HashSet<>();
     int calls = Math.ceilDiv(partitions, queues);
@@ -42,8 +44,12 @@ class TurnsTest {
         for (String crawl : CRAWLS) {
           stubs
               .api
-              .getURLs(wanted.setCrawlID(crawl).build())
-              .forEachRemaining(url -> served.add(crawl + url.getKey()));
+              .getURLs(
+                  (anyCrawl
+                          ? wanted.setAnyCrawlID(AnyCrawlID.getDefaultInstance())
+                          : wanted.setCrawlID(crawl))
+                      .build())
+              .forEachRemaining(url -> served.add(url.getCrawlID() + url.getKey()));
         }
         frontier.advance(Duration.ofMinutes(1));
       }

@@ -2,7 +2,6 @@ package tessera.formats.parquet;
 
 import java.io.BufferedInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.zip.CRC32;
 import org.apache.parquet.bytes.BytesInput;
@@ -31,7 +30,7 @@ import tessera.formats.records.OpenSplit;
 final class ChunkPages implements PageReader {
   private final ColumnChunkMetaData chunk;
   private final BytesInputDecompressor codec;
-  private final InputStream in;
+  private final Buffered in;
   private final long fileBytes;
   private long unreadValues;
 
@@ -43,7 +42,7 @@ final class ChunkPages implements PageReader {
     this.chunk = chunk;
     codec = codecs.getDecompressor(chunk.getCodec());
     in =
-        new BufferedInputStream(
+        new Buffered(
             input.bytesFrom(chunk.getStartingPos()),
             Math.clamp(chunk.getTotalSize(), 1, bufferBytes));
     fileBytes = input.fileBytes;
@@ -88,10 +87,7 @@ final class ChunkPages implements PageReader {
         if (page != null) {
           unreadValues -= page.getValueCount();
           if (unreadValues < 0 || page.getValueCount() < 0) {
-            throw new ParquetDecodingException(
-                "the pages of "
-                    + chunk.getPath()
-                    + " do not have the values that the footer counts");
+            throw lacksItsValues();
           }
           return page;
         }
@@ -135,6 +131,11 @@ final class ChunkPages implements PageReader {
 
   private PageHeader header() throws IOException {
     if (next == null) {
+      // The next column's pages would pass for this one's. Early writers let only the last page
+      // end a little beyond its chunk.
+      if (in.position() >= chunk.getStartingPos() + chunk.getTotalSize()) {
+        throw lacksItsValues();
+      }
       next = Util.readPageHeader(in);
     }
     return next;
@@ -160,6 +161,25 @@ final class ChunkPages implements PageReader {
       }
     }
     return body;
+  }
+
+  private ParquetDecodingException lacksItsValues() {
+    return new ParquetDecodingException(
+        "the pages of " + chunk.getPath() + " do not have the values that the footer counts");
+  }
+
+  private static final class Buffered extends BufferedInputStream {
+    private final OpenSplit.Bytes file;
+
+    Buffered(OpenSplit.Bytes file, int bytes) {
+      super(file, bytes);
+      this.file = file;
+    }
+
+    /** In the file, of the next byte that it gives. */
+    long position() {
+      return file.position() - (count - pos);
+    }
   }
 
   private static Encoding encoding(org.apache.parquet.format.Encoding stored) {

@@ -175,19 +175,37 @@ public final class ObjectPartition<K, V> extends LogPartition {
   @Override
   boolean applySorted(MergedCursor writes, Committer committer, boolean asRun) {
     WriteBuffer batch = new WriteBuffer();
-    for (long combinedBytes = 0; writes.next(); ) {
-      if (writes.isAtNewKey() && batch.length() >= SORTED_BATCH_BYTES) {
-        combiner.commit(batch, committer, _ -> {});
+    int keyAt = 0;
+    long combinedBytes = 0;
+    while (writes.next()) {
+      if (writes.isAtNewKey()) {
+        if (batch.length() >= SORTED_BATCH_BYTES) {
+          combiner.commit(batch, committer, _ -> {});
+        }
+        keyAt = batch.length();
         combinedBytes = 0;
-      } else if (batch.length() >= GROWTH * Math.max(SORTED_BATCH_BYTES, combinedBytes)) {
-        // A busy key has a write from each time that the partition spilled.
+      } else if (batch.length() - keyAt >= GROWTH * Math.max(SORTED_BATCH_BYTES, combinedBytes)) {
+        // A busy key has a write from each time that the partition spilled. Combining moves keys
+        // out of their order, so the others go first.
+        combiner.commit(partOf(batch, 0, keyAt), committer, _ -> {});
+        batch = keyAt == 0 ? batch : partOf(batch, keyAt, batch.length());
         combiner.combine(batch);
+        keyAt = 0;
         combinedBytes = batch.length();
       }
       batch.appendRecord(writes.bytes, writes.at);
     }
     combiner.commit(batch, committer, _ -> {});
     return true;
+  }
+
+  private static WriteBuffer partOf(WriteBuffer writes, int from, int to) {
+    WriteBuffer part = new WriteBuffer();
+    for (int at = from, size; at < to; at += size) {
+      size = WriteBuffer.size(writes.array(), at);
+      part.append(writes.array(), at, size);
+    }
+    return part;
   }
 
   @Override

@@ -57,6 +57,11 @@ final class RunWriter {
   }
 
   private void begin(byte[] key, int at, int length) {
+    if (filtered
+        && blockRecords > 0
+        && LogRecord.compareKey(unwritten.array(), lastRecordAt, key, at, length) >= 0) {
+      throw new IllegalStateException("the keys of a sorted run do not ascend");
+    }
     var _ = endsPieceBefore(key, at, length);
     if (filtered) {
       hashes.add(LogMap.hash(key, at, length));

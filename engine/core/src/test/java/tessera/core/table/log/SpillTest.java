@@ -661,6 +661,23 @@ class SpillTest {
   }
 
   @Test
+  void keyWithManySpilledWritesLeavesItsNeighboursInOrder() {
+    Subject model = new Texts(ample());
+    Subject tested = new Texts(limitedTo(4 << 10));
+    Random random = new Random(1);
+    for (int round = 0; round < 2; round++) {
+      for (int write = 0; write < 20_000; write++) {
+        boolean isBusy = write % 4 == 0;
+        int key = isBusy ? 1000 : random.nextInt(3000);
+        int value = isBusy ? 7 : random.nextInt(7);
+        List.of(model, tested).forEach(each -> each.write(WriteBuffer.UPDATE, key, value));
+      }
+      List.of(model, tested).forEach(each -> each.partition().commit());
+      checkSame(model, tested, random, 3000);
+    }
+  }
+
+  @Test
   void largeValuesAreMergedAFewAtATime() {
     int limit = 8 << 20;
     byte[] value = new byte[1 << 20];
