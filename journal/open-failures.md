@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. Status: standing.
 
-The bugs that have a test are in [the known issues](../docs/known-issues.md). Those here have none yet. Most come from reading the code, so confirm each first.
+The bugs that have a test are in [the known issues](../README.md#known-issues). Those here have none yet. Most come from reading the code, so confirm each first.
 
 ## Other leads
 
@@ -11,7 +11,7 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - By reading: a backup cannot finish if a worker misses its directory and then dies.
 - **Seen once:** after `--from-store` on fewer workers, the first job that published took 19 s in place of 4.
 - By reading, in [the check under load](measurements/copies-under-load.md): a cut-off worker that was drained under a leader that never heard it gets work again when it returns.
-- If the store fails just as a job is recorded, its submission waits without limit, and the job runs meanwhile. `status` shows a table as `older` while the record of its copy waits for the store.
+- `status` shows a table as `older` while the record of its copy waits for the store.
 - **Seen** in the simulator: if one worker is starved a hundredfold just as another gets notice, the move [misses a grace of 25 s](bugs/job-fate/starved-worker-holds-up-a-move.md#what-remains), and ends as an ordinary recovery.
 - Under a kill or notice every T/4, numbered input took [2.36 and 1.66 T](measurements/e82d75b0-on-16-cores.md), where 6d8d5455 took 1.42 and 1.07. Those are single runs, and the cause was not looked for.
 - At 500M links, `import --graph` did not end in four runs with short time limits. In the one whose log was kept, the shared disk was full, and a worker was left out because another could not write. At 100M it takes 7 s, and the whole benchmark 8 GB.
@@ -24,10 +24,16 @@ The bugs that have a test are in [the known issues](../docs/known-issues.md). Th
 - **In the load:** a lost task of several files is repeated whole by one thread. A scan of numbers gives a worker adjacent files, so one DataNode may have to serve all of them again. A worker that is left out at the start gives a `moved` event whose `seconds` are the whole load's.
 - **In the output:** a recovery rebuilds the lost partitions' edges before their parts can be written, and [loses the parts in flight](decisions/path-of-a-recovery.md#what-is-left). Scattered lookups of names in a Parquet job that follows no edges should cost about nine times what they did; not measured.
 - **Joining:** the first step of an epoch that takes newcomers in took 2 to 5 s on 128 one-core VMs, and once 4 s on one machine. Recoveries now do without a few cold ones; that was not timed there. A new leader underprices moves until it has seen a recovery. The restart with 16 partitions a worker has never run on over 128 workers.
-- **Seen, in 8e82dd9b too:** a worker of 32 threads and 1 GiB fails one of its first few small jobs for lack of memory, since its reused executor grows. `tessera run` without a job printed a stack trace.
+- **Seen once:** `tessera run` without a job printed a stack trace.
 - **Seen once** in [the check of loads, moves and output](measurements/check-of-the-new-load-moves-and-output.md): `status` did not list all workers for a minute after one had been starved.
-- **Spilled tables,** by reading: a batch job delays a drain until its next checkpoint. Their limit counts only hashed tables, and a manifest lists every piece.
+- **Spilled tables,** by reading: their limit counts only hashed tables, and a manifest lists every piece.
   **Seen once,** in `bench/frontier/many` on one machine with `--memory 400m`: puts failed about a minute after a worker was killed, and the logs were lost. Eleven further kills held. [Two possible causes](decisions/frontier-on-disk.md#what-went-wrong) have been fixed since: a takeover's serial reads, and executors that were ended for their compiler's memory.
+- **The controllers' budget,** by reading: a restore is not counted against it, and nothing is refused for a manifest's growth. A cluster that is over it at its upgrade must drop a table. A new leader needs room in the store for its own copy of every jar.
+- **The frontier,** by reading: receipts take up to 3 MB of heap for each partition, which nothing counts. A worker that takes over partitions takes their leases whatever its room. A paused gateway's renewal does not look at a queue's delay. An export of an idle frontier says `leased` for terms that have ended.
+- **The core,** by reading: a mailbox's damaged file passes for a holder's error in a checkpoint. A built graph's dense segments stay on the heap while it reloads. A worker that misses both a failure and its resume keeps the names of deleted parts. **Seen once each:** a lack of memory in the combiner with two workers left, and in a round with a heap of 96 MB after two pauses.
+- **Tables of other programs,** by reading: after a rename in Iceberg, a new column of the old name could be filled from old files that the name mapping lacks. A Delta table that is put back from a backup keeps its id, so `--changes-since` cannot tell. A Delta column that was widened from date to timestamp is cast as a date in its older files.
+- **Python,** by reading: `wait()` on a failed job deletes its staged frame, so `resume()` cannot load it. `get` refuses a key whose escaped form is over 50 KiB. A running client learns of added controllers only from its file.
+- **The operator's tools,** by reading: `yarn down` loses a job that is accepted between its question and its stop, and `yarn up` has no `--records`. An upgrade clears a batch job's checkpoint, but not the record of its copy in the store. `resume` does not see a later publication whose table was dropped. `--attach` refuses a restored job that has other `--workers`.
 
 ## Progress
 

@@ -102,7 +102,8 @@ final class Attach {
       requireRerun(outdated.get());
       return replace(job, checked);
     } else if (checked.failedBeforeCommit()
-        && (!hasSameSettings(job, wanted) || lacksDefaultStore(job))) {
+        && (!hasSameSettings(job, serves ? wantedAsServed(job) : wanted)
+            || lacksDefaultStore(job))) {
       // It may have failed for its settings, such as too little memory, and a resume keeps those.
       return submit(
           job.arguments().contains(OVERWRITE) ? overwriting(wanted) : wanted,
