@@ -284,6 +284,24 @@ class RecordHistoriesTest extends RecordsCluster {
   }
 
   @Test
+  void clusterThatBeganEmptyStopsOnceItsStoreShowsRecordsOfCopies() {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    restore(cluster.ensemble().setAside());
+    ask(new Request.AcceptRecords());
+    ask(adding(1));
+    eraseAll();
+    Runnable back = world.shared().health().takeDown();
+    cluster.machines().forEach(cluster::start);
+    ask(new Request.AcceptRecords());
+
+    back.run();
+    world.eventQueue().runFor(5 * SECOND);
+
+    requireNoAnswer();
+  }
+
+  @Test
   void heirTakesTheRecordsThatItWasGivenBesideThoseOfACopy() {
     serve();
     cluster.machines().forEach(Machine::kill);

@@ -217,7 +217,7 @@ public final class RecordCheck {
       }
     } else {
       found.get().successor().ifPresent(this::noteSuccessor);
-      if (doubt().isPresent()) {
+      if (doubt().isPresent() || (begun && !problem().isEmpty())) {
         stopLeading();
       } else if (doubts().stream().noneMatch(Doubt::keepsOwn) && found.get().callsForImport()) {
         // A deposed leader, to which its successor's records look later, gets no further.
