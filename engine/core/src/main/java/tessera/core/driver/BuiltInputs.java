@@ -62,6 +62,11 @@ final class BuiltInputs {
       throw new IllegalArgumentException(
           "\"" + input.name() + "\" is read from files, and cannot be built");
     }
+    if (latest.containsKey(input.index())) {
+      // Workers let go of the last build and of the tables on its keys, whose room this one needs.
+      table.empty(stepsOf(input.index()));
+      attach(input.index(), true);
+    }
     Loaded loaded = table.build(stepsOf(input.index()), Stage.hash(epoch.number, ++builds));
     attach(input.index(), true);
     latest.put(input.index(), loaded);

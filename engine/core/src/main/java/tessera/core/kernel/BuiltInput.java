@@ -16,6 +16,9 @@ public interface BuiltInput extends KernelInput {
    */
   Loaded build(Steps steps, long number) throws IOException;
 
+  /** On the driver's task: leaves the table without keys. */
+  void empty(Steps steps) throws IOException;
+
   /** On the driver's task, after the restore: leaves each owner with its partitions of a build. */
   void reload(Steps steps, Loaded built) throws IOException;
 }

@@ -69,7 +69,7 @@ public final class BuiltGraphTable implements BuiltInput {
     Steps steps = stepsOf(number, all);
     Stages stages = GraphTable.stagesOf(steps);
     if (MailRows.areEmpty(stages)) {
-      reload(all, EMPTY);
+      empty(all);
       return EMPTY;
     }
     Loaded loaded = newTable(files.section()).load(steps, stages, rows, Optional.empty());
@@ -79,10 +79,15 @@ public final class BuiltGraphTable implements BuiltInput {
   }
 
   @Override
+  public void empty(Steps steps) {
+    steps.run(new byte[0], Map.of());
+  }
+
+  @Override
   public void reload(Steps steps, Loaded built) throws IOException {
     Long number = built.counts().get(BUILD);
     if (number == null) {
-      steps.run(new byte[0], Map.of());
+      empty(steps);
     } else {
       newTable(files.section()).load(stepsOf(number, steps), Optional.of(built));
     }
