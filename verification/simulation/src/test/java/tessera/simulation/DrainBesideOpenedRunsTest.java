@@ -5,7 +5,9 @@ import static tessera.testkit.world.EventQueue.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tessera.api.Job;
@@ -23,7 +25,10 @@ import tessera.testkit.world.Latencies;
 import tessera.testkit.world.SeededRandom;
 import tessera.testkit.world.World;
 
-/** A job that gets no calls takes no checkpoints, and must still let go of what it has opened. */
+/**
+ * A job that takes no checkpoints, as when it gets no calls, must still let go of what it has
+ * opened.
+ */
 class DrainBesideOpenedRunsTest {
   @AutoClose private final World world = new World(new SeededRandom(1), Latencies.USUAL);
 
@@ -49,6 +54,40 @@ class DrainBesideOpenedRunsTest {
     world.eventQueue().runUntil(() -> !replies.isEmpty(), 300 * SECOND);
 
     assertThat(replies).singleElement().isInstanceOf(Reply.Accepted.class);
+  }
+
+  @Test
+  void workerOfABatchJobThatTakesNoCheckpointsCanBeDrained() {
+    world.limitTables(8 << 10);
+    Cluster cluster = new Cluster(world, ClusterShape.plain(5));
+    cluster.offer("job", DrainBesideOpenedRunsTest::endless);
+    var spec =
+        new JobSpec("job", 1, "job", new byte[0], List.of(), "/", 3, JobSpec.NEVER, "", 5, 0);
+    new Submission(cluster, spec).submit();
+    cluster.machines().forEach(machine -> machine.setLag(SECOND / 500));
+    world.eventQueue().runFor(20 * SECOND);
+
+    List<Reply> replies = new ArrayList<>();
+    new SimulatedClient(cluster, "operator", 2 * SECOND)
+        .ask(new Request.Drain("worker-0"), replies::add);
+    world.eventQueue().runUntil(() -> !replies.isEmpty(), 120 * SECOND);
+
+    assertThat(replies).singleElement().isInstanceOf(Reply.Accepted.class);
+  }
+
+  private static Job endless() {
+    return (tables, _) -> {
+      var sums = tables.longs("sums", Partitioner.hash(), Merge.sum());
+      var add =
+          tables.kernel(
+              "add",
+              partition -> {
+                for (long key = 0; key < (partition.round() == 1 ? 40_000 : 1); key++) {
+                  partition.of(sums).update(key, key);
+                }
+              });
+      return controller -> IntStream.range(0, 1_000_000).forEach(_ -> controller.round(add));
+    };
   }
 
   private static Job serving() {

@@ -643,6 +643,12 @@ public final class Dataset {
         || supersededOn(worker.name()).findAny().isPresent();
   }
 
+  /** Whether it keeps one on a worker that is being drained, or has given notice. */
+  public boolean needsALeaver() {
+    return store.failureDetector.workers().stream()
+        .anyMatch(worker -> store.health.isLeaving(worker) && needs(worker));
+  }
+
   List<SavedFileName> neededFrom(String holder) {
     return index().files.getOrDefault(holder, List.of());
   }

@@ -312,8 +312,10 @@ final class CheckpointCoordinator implements Dataset.Owner {
       workersAtLastRepair = liveWorkers;
       dataset.repairNow(List.of());
     }
-    // A job without calls would otherwise keep the restored files, and so hold up a drain.
-    if (metadata.job().serves() && participants.isPresent() && state.isDueForOpenedRuns(now())) {
+    // A job that takes no checkpoints would otherwise keep the restored files, and hold up a drain.
+    if (participants.isPresent()
+        && state.isDueForOpenedRuns(now())
+        && (metadata.job().serves() || dataset.needsALeaver())) {
       saveAgain();
     }
     advance();
