@@ -345,10 +345,11 @@ public record EdgeSurvey(
     }
 
     void noteDoubts(String location, boolean listsAreStated, Consumer<String> notes) {
+      long lists = targets.stream().filter(LIST_SEPARATOR.asPredicate()).count();
       if (!listsAreStated
-          && mostTargets(LIST_SEPARATOR)
-          && sources.stream().noneMatch(LIST_SEPARATOR.asPredicate())
-          && targets.size() >= FEW_RECORDS) {
+          && 2 * lists > targets.size()
+          && targets.size() >= FEW_RECORDS
+          && sources.stream().noneMatch(LIST_SEPARATOR.asPredicate())) {
         notes.accept(
             "Each target in %s is one id, although most look like lists; --list-separator would split them"
                 .formatted(location));
@@ -358,10 +359,6 @@ public record EdgeSurvey(
         notes.accept(
             "Some ids in %s start or end with a space, which is part of them".formatted(location));
       }
-    }
-
-    private boolean mostTargets(Pattern pattern) {
-      return 2 * targets.stream().filter(pattern.asPredicate()).count() > targets.size();
     }
   }
 }

@@ -96,18 +96,13 @@ final class NumericEdgeRecords extends EdgeRecords {
   public Optional<LineParser> lineParser(Splitting splitting, int comment, BadRecordLog log) {
     fields.comment = comment;
     return usualLayout && redirects == null
-        ? Optional.of(
-            new NumericLines(
-                kind,
-                emptyFields(splitting),
-                hasNumber || rules.isFirst(),
-                rules.isEarlier(),
-                sink,
-                split.bytes(),
-                fields,
-                seen,
-                log))
+        ? Optional.of(lines(emptyFields(splitting), hasNumber || rules.isFirst(), log))
         : Optional.empty();
+  }
+
+  private NumericLines lines(NumericLines.EmptyFields empty, boolean weighed, BadRecordLog log) {
+    return new NumericLines(
+        kind, empty, weighed, rules.isEarlier(), sink, split.bytes(), fields, seen, log);
   }
 
   @Override
@@ -116,17 +111,7 @@ final class NumericEdgeRecords extends EdgeRecords {
       return start;
     }
     if (csvLines == null) {
-      csvLines =
-          new NumericLines(
-              kind,
-              NumericLines.EmptyFields.NONE,
-              /* mayHaveWeight= */ false,
-              rules.isEarlier(),
-              sink,
-              split.bytes(),
-              fields,
-              seen,
-              log);
+      csvLines = lines(NumericLines.EmptyFields.NONE, /* weighed= */ false, log);
     }
     return csvLines.takePlainCsv(text, start, limit, delimiter);
   }

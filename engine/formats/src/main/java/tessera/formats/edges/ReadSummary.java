@@ -9,6 +9,7 @@ import tessera.api.BadInputException;
 import tessera.api.Row;
 import tessera.core.input.BadRecords;
 import tessera.formats.records.ChosenColumns;
+import tessera.formats.records.RecordFiles;
 
 /**
  * What reading some splits found besides their edges. A loader adds up the summaries of its first
@@ -42,35 +43,13 @@ public record ReadSummary(
 
   /** For ids that were read before, in a known type. {@code idBits} is their bitwise or. */
   public static ReadSummary ofIds(Row.Type type, long idBits, String location) {
-    Optional<String> highBitIn = idBits < 0 ? Optional.of(location) : Optional.empty();
-    Optional<String> none = Optional.empty();
-    return type == Row.Type.UINT64
-        ? new ReadSummary(
-            BadRecords.NONE,
-            0,
-            0,
-            idBits,
-            none,
-            highBitIn,
-            none,
-            none,
-            0,
-            none,
-            RuleCounts.NONE,
-            List.of())
-        : new ReadSummary(
-            BadRecords.NONE,
-            0,
-            bit(type),
-            0,
-            highBitIn,
-            none,
-            none,
-            none,
-            0,
-            none,
-            RuleCounts.NONE,
-            List.of());
+    SeenIds seen = new SeenIds();
+    if (type == Row.Type.UINT64) {
+      seen.addUnsignedText(idBits);
+    } else {
+      seen.add(type, idBits);
+    }
+    return seen.summary(location, new RecordFiles.Result(BadRecords.NONE, 0));
   }
 
   public ReadSummary with(ReadSummary other) {

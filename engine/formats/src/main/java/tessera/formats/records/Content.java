@@ -61,6 +61,11 @@ public record Content(
     return positions().stream().limit(areLinks() ? 2 : 1).toList();
   }
 
+  /** The fields of a line that are there, each empty if the line lacks it. */
+  List<String> idsIn(List<String> line) {
+    return FirstLines.at(line, idPositions());
+  }
+
   boolean choosesColumns() {
     return !chosen.isEmpty();
   }

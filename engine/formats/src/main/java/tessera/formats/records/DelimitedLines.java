@@ -162,7 +162,7 @@ final class DelimitedLines implements LineParser {
           || !(content.choosesColumns() || FirstLines.isNumber(blanks.getLast()))) {
         var _ = fields.splitAtTabs(text, start, trim);
       } else if (!content.choosesColumns()
-          || !FirstLines.at(blanks, content.idPositions()).stream().allMatch(FirstLines::isUrl)) {
+          || !content.idsIn(blanks).stream().allMatch(FirstLines::isUrl)) {
         return ONE_SEPARATOR;
       }
     }

@@ -95,10 +95,9 @@ record FirstLines(String location, String text, int comment, boolean quotedBreak
   static List<String> fieldsOf(String line, int separator) {
     boolean blanks = separator == ' ' || (separator == '\t' && line.indexOf('\t') < 0);
     List<String> fields = new ArrayList<>();
-    for (String padded :
-        blanks
-            ? BLANKS.split(line.strip(), -1)
-            : line.split(Pattern.quote(Character.toString(separator)), -1)) {
+    // String.split needs no pattern for one escaped sign.
+    String sign = (Character.isLetterOrDigit(separator) ? "" : "\\") + (char) separator;
+    for (String padded : blanks ? BLANKS.split(line.strip(), -1) : line.split(sign, -1)) {
       String field = padded.strip();
       boolean quoted = field.length() > 1 && field.startsWith("\"") && field.endsWith("\"");
       fields.add(quoted ? field.substring(1, field.length() - 1) : field);

@@ -224,7 +224,7 @@ record HeaderLine(List<String> names, boolean tabSeparated, byte[] text) {
                         content.kind() == Content.Kind.VECTORS
                             ? ChosenColumns.isPosition(names.get(i))
                             : names.get(i).equals(i + ""));
-    List<String> ids = FirstLines.at(names, content.idPositions());
+    List<String> ids = content.idsIn(names);
     boolean isLink =
         content.areLinks()
             && !content.rules().isEarlier()

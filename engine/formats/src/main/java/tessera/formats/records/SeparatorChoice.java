@@ -105,7 +105,12 @@ record SeparatorChoice(
     if (best == 0
         || (2 * best < lines.size()
             && (content.kind() == Kind.RECORDS || (named > ' ' && isUsual(named))))) {
-      return isUsual(named) ? named : afterName(withCommonestSigns());
+      // The message about a line that nothing fits should still name its fields.
+      Predicate<String> plain =
+          line -> SIGNS.stream().allMatch(sign -> has(line, sign) == isUsual(sign));
+      return isUsual(named)
+          ? named
+          : afterName(lines.stream().filter(plain).findFirst().orElse(""));
     }
     left.removeIf(sign -> 2 * fitting(sign) < best);
     prefer(left, sign -> most(line -> fits(line, sign) && givesTwoUrls(line, sign)));
@@ -122,14 +127,6 @@ record SeparatorChoice(
     char sign = soleFit(left, typical, usual);
     refuseColumnsInSource(typical, sign);
     return sign;
-  }
-
-  /** Stands for lines that nothing fits, so that the message about them names their fields. */
-  private String withCommonestSigns() {
-    return lines.stream()
-        .filter(line -> SIGNS.stream().allMatch(sign -> has(line, sign) == isUsual(sign)))
-        .findFirst()
-        .orElse("");
   }
 
   /** An id may hold Hive's sign, and a field of Hive's text may hold commas and spaces. */
@@ -268,7 +265,7 @@ record SeparatorChoice(
     while (sign == '\t' && fields.size() > content.fields() && fields.getLast().isEmpty()) {
       fields.removeLast();
     }
-    List<String> ids = FirstLines.at(fields, content.idPositions());
+    List<String> ids = content.idsIn(fields);
     if (fields.size() < 2 || (content.hasProse() && !has(line, sign) && !line.endsWith("\t"))) {
       return false;
     } else if (content.kind() == Kind.VECTORS) {
@@ -326,8 +323,7 @@ record SeparatorChoice(
 
   private boolean givesTwoUrls(String line, char sign) {
     return content.areLinks()
-        && FirstLines.at(fieldsOf(line, sign), content.idPositions()).stream()
-            .allMatch(FirstLines::isUrl);
+        && content.idsIn(fieldsOf(line, sign)).stream().allMatch(FirstLines::isUrl);
   }
 
   private static boolean endsInNumbers(String line, char sign) {

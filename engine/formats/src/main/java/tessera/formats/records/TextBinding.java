@@ -10,7 +10,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -99,7 +98,7 @@ public final class TextBinding {
     // One line cannot show that tabs, which separate all others, have given way to spaces.
     boolean obeys = separator == sign && usual.has(Trait.TABS) && header().isEmpty() && !hasTabs();
     Dialect own = obeys ? usual : dialectAt(separator, usual.padded(), usual.ids());
-    return checked(own, /* isFirst= */ false, doubts -> doubts.refuseLackOfHeader(usual));
+    return checked(own, bound);
   }
 
   /** Whether the file has anything to bind a dialect from. */
@@ -135,15 +134,16 @@ public final class TextBinding {
             separator,
             FirstLines.most(all, line -> isPadded(line, separator)),
             idsIn(separator == common ? all : records, separator));
-    return checked(dialect, /* isFirst= */ true, _ -> {});
+    return checked(dialect, Optional.empty());
   }
 
-  private Dialect checked(Dialect dialect, boolean isFirst, Consumer<Doubts> ofHeader) {
-    Doubts doubts = new Doubts(head(comment()), dialect, settings, sink, isFirst);
+  /** A later file has the input's dialect to compare with. */
+  private Dialect checked(Dialect dialect, Optional<Dialect> usual) {
+    Doubts doubts = new Doubts(head(comment()), dialect, settings, sink, usual.isEmpty());
     if (!statesHeader()) {
       doubts.check(isDetected(lines(), (char) dialect.separator()));
-    } else {
-      ofHeader.accept(doubts);
+    } else if (usual.isPresent()) {
+      doubts.headers().refuseLackOfHeader(usual.get());
     }
     doubts.refuseCommentsLikeLinks();
     return dialect;
@@ -248,14 +248,10 @@ public final class TextBinding {
   private Dialect dialectAt(char separator, boolean usuallyPadded, Ids ids) {
     Optional<String> header = header();
     List<String> records = records();
+    boolean quoted = isQuoted(header, records);
     Dialect dialect =
         content.kind() == Kind.ROWS && !format.csv()
-            ? dialect(
-                Splitting.BLANKS,
-                separator,
-                comment(),
-                isQuoted(header, records),
-                separator != Dialect.HIVE)
+            ? dialect(Splitting.BLANKS, separator, comment(), quoted, separator != Dialect.HIVE)
             : ofColumns(separator, header, records, usuallyPadded);
     List<Shape> shapes =
         head(dialect.comment())
@@ -328,7 +324,7 @@ public final class TextBinding {
     List<List<String>> lines =
         records.stream()
             .filter(Predicate.not(header().orElse("")::equals))
-            .map(line -> FirstLines.at(fieldsOf(line, separator), content.idPositions()))
+            .map(line -> content.idsIn(fieldsOf(line, separator)))
             .filter(ids -> sink.naming(ids) == RecordSink.Naming.UNKNOWN)
             .toList();
     Predicate<List<String>> hasUrl = ids -> ids.stream().anyMatch(FirstLines::isUrl);
@@ -395,27 +391,18 @@ public final class TextBinding {
   private Shape shapeOf(String line, int separator) {
     boolean rows = content.kind() == Kind.ROWS;
     List<String> fields = fieldsOf(line, separator);
-    List<Trait> traits = new ArrayList<>();
-    if (STARTS_QUOTED.matcher(line).matches()) {
-      traits.add(Trait.QUOTED);
-    }
-    if (!rows && has(line, '\t')) {
-      traits.add(Trait.TABS);
-    }
-    if (!rows && isPadded(line, separator)) {
-      traits.add(Trait.PADDED);
-    }
-    if (Doubts.arePlainWords(fields, content)) {
-      traits.add(Trait.WORDS);
-    } else if (Doubts.areUrls(fields, content)) {
-      traits.add(Trait.URLS);
-    }
-    if (sink.naming(fields) == RecordSink.Naming.KNOWN) {
-      traits.add(Trait.NAMES);
-    }
-    if (isDetected(List.of(line), (char) separator)) {
-      traits.add(Trait.HEADER);
-    }
+    List<Trait> traits = new ArrayList<>(List.of(Trait.values()));
+    traits.removeIf(
+        trait ->
+            !switch (trait) {
+              case QUOTED -> STARTS_QUOTED.matcher(line).matches();
+              case TABS -> !rows && has(line, '\t');
+              case PADDED -> !rows && isPadded(line, separator);
+              case WORDS -> HeaderDoubts.arePlainWords(fields, content);
+              case URLS -> content.idsIn(fields).stream().anyMatch(FirstLines::isUrl);
+              case NAMES -> sink.naming(fields) == RecordSink.Naming.KNOWN;
+              case HEADER -> isDetected(List.of(line), (char) separator);
+            });
     // A text after the chosen columns has any number of words.
     int counted =
         separator == ' ' && content.choosesColumns()
@@ -423,9 +410,7 @@ public final class TextBinding {
             : Integer.MAX_VALUE;
     List<String> names =
         statesHeader() && headerIsFirstLine()
-            ? FirstLines.at(fields, content.idPositions()).stream()
-                .map(name -> name.toLowerCase(Locale.ROOT))
-                .toList()
+            ? content.idsIn(fields).stream().map(name -> name.toLowerCase(Locale.ROOT)).toList()
             : List.of();
     return new Shape(rows ? 0 : Math.min(counted, fields.size()), traits, names);
   }

@@ -122,61 +122,30 @@ public record PointFile(
   /** A file of which nothing is known but its last block. */
   static PointFile endingIn(Split block) {
     var entry = new FileStore.Entry(block.location(), false, block.end(), block.version());
-    return new PointFile(
-        entry,
-        Encoding.RECORDS,
-        0,
-        0,
-        List.of(),
-        false,
-        Optional.empty(),
-        block.dialect(),
-        block.checksum(),
-        Optional.empty());
+    return new PointFile(entry, Encoding.RECORDS, 0, 0, List.of())
+        .with(block.dialect(), block.checksum(), Optional.empty());
   }
 
   /** With what a manifest states of the other, which is the same file. */
   PointFile listedAs(PointFile other) {
-    return new PointFile(
-        entry,
-        encoding,
-        count,
-        headerBytes,
-        columns,
-        byColumn,
-        piece,
-        other.dialect.or(() -> dialect),
-        other.checksum,
-        layout);
+    return with(other.dialect.or(() -> dialect), other.checksum, layout);
   }
 
   /** With the driver's reading of it, which every reader obeys. */
   PointFile bound(Optional<Dialect> ofText, VectorLayout ofRecords) {
+    return with(ofText, checksum, Optional.of(ofRecords.recorded()));
+  }
+
+  private PointFile with(
+      Optional<Dialect> ofText, Optional<Integer> sum, Optional<VectorLayout.Recorded> ofRecords) {
     return new PointFile(
-        entry,
-        encoding,
-        count,
-        headerBytes,
-        columns,
-        byColumn,
-        piece,
-        ofText,
-        checksum,
-        Optional.of(ofRecords.recorded()));
+        entry, encoding, count, headerBytes, columns, byColumn, piece, ofText, sum, ofRecords);
   }
 
   PointFile withPiece(Piece range, long good) {
+    Optional<Piece> own = Optional.of(range);
     return new PointFile(
-        entry,
-        encoding,
-        good,
-        headerBytes,
-        columns,
-        byColumn,
-        Optional.of(range),
-        dialect,
-        checksum,
-        layout);
+        entry, encoding, good, headerBytes, columns, byColumn, own, dialect, checksum, layout);
   }
 
   String location() {
