@@ -6,6 +6,6 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** The audit only counted names. Nothing read the files until the next snapshot, up to an hour later.
 
-**Fix.** Each audit reads up to 32 files against their checksums, those that have waited longest first. A file rests one audit for each 4 MiB. Any failure to read begins a new log. Writes wait for the audit, so every 10 s an update may wait for these reads too. An idle cluster makes up to 3 reads a second.
+**Fix.** Each audit reads up to 32 files against their checksums, those that have waited longest first. A file rests one audit for each 4 MiB. Any failure to read begins a new log. Writes wait while files of up to 64 KiB are read, and [not for larger ones](reading-jars-back-stalls-all-updates.md). An idle cluster makes up to 3 reads a second.
 
 **Test.** `StoredRecordsTest.logWithADamagedFileIsReplaced`, which fails without the fix, and the case of this name.

@@ -65,6 +65,25 @@ class StoredRecordsTest extends ServingCluster {
     assertThat(world.shared().read(only(".*/jars/.*")).orElseThrow()).isEqualTo(JAR);
   }
 
+  @Test
+  void largeJarIsReadBackWithoutHoldingUpUpdates() {
+    byte[] large = new byte[200_000];
+    submit(spec(List.of()).withStore(STORE).withJar(large));
+    add(-1);
+    String jar = only(".*/jars/.*");
+    flipABit(jar);
+    world.shared().health().stallUnder(jar, 40 * SECOND);
+
+    for (int second = 0; second < 25; second++) {
+      client.ask(adding(second), replies::add);
+      world.eventQueue().runFor(SECOND);
+    }
+
+    assertThat(replies).hasSize(25);
+    world.eventQueue().runFor(40 * SECOND);
+    assertThat(world.shared().read(jar).orElseThrow()).isEqualTo(large);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 3, 100})
   void logWithADamagedFileIsReplaced(int index) {

@@ -2,14 +2,18 @@ package tessera.core.records;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 import tessera.core.jar.JarDirectory;
@@ -28,10 +32,13 @@ final class LogWriter {
 
   private static final int SLACK_BYTES = 4 << 20;
 
-  /** Writes wait for an audit, and reads may cost money. So files take turns. */
+  /** Reads may cost money, so files take turns, and a large one then rests. */
   private static final int FILES_PER_AUDIT = 32;
 
-  private static final int BYTES_PER_AUDIT_OF_REST = 4 << 20;
+  private static final int BYTES_PER_AUDIT = 4 << 20;
+
+  /** Writes wait only while files of up to this size are read. */
+  private static final int SMALL_BYTES = 64 << 10;
 
   private enum Jar {
     STORED,
@@ -45,10 +52,6 @@ final class LogWriter {
     /** What the store is known to have, by digest. */
     final Map<String, Jar> jars;
 
-    /** By location: the audit from which a file that has been read is due again. */
-    final Map<String, Long> dueAudits = new HashMap<>();
-
-    long audits;
     long parts;
     long roomBytes;
 
@@ -57,16 +60,18 @@ final class LogWriter {
       this.jars = new ConcurrentSkipListMap<>(jars);
       location = RecordDirectory.logIn(directory, number);
     }
-
-    long dueAudit(Entry file) {
-      return dueAudits.getOrDefault(file.location(), 0L);
-    }
   }
 
   final RecordDirectory records;
   final String directory;
 
   private final JarDirectory ownJars;
+  private final AtomicLong audits = new AtomicLong();
+
+  /** By location: the audit from which a file is due to be read. */
+  private final Map<String, Long> dueAudits = new ConcurrentHashMap<>();
+
+  private volatile List<Entry> listed = List.of();
   private volatile Log latest;
 
   LogWriter(RecordDirectory records, String directory, JarDirectory ownJars) {
@@ -81,28 +86,45 @@ final class LogWriter {
   }
 
   /**
-   * Whether every file is listed, and those whose turn it is pass their checksums. A store that is
-   * put back keeps its owner, and HDFS keeps the name of a file whose blocks are lost.
+   * Whether every file is listed, and the small ones whose turn it is pass their checksums. A store
+   * that is put back keeps its owner, and HDFS keeps the name of a file whose blocks are lost.
    */
   boolean isWhole() throws IOException {
     Log log = latest;
-    log.audits++;
+    audits.incrementAndGet();
     int known = log.jars.size();
     List<Entry> jars = listJars(log);
     List<Entry> parts = records.partsOf(log.location);
-    if (parts.size() != log.parts || jars.size() != known) {
-      return false;
+    listed = Stream.concat(jars.stream(), parts.stream()).toList();
+    dueAudits.keySet().retainAll(listed.stream().map(Entry::location).toList());
+    listed.forEach(file -> dueAudits.putIfAbsent(file.location(), audits.get()));
+    return parts.size() == log.parts
+        && jars.size() == known
+        && areIntact(file -> file.bytes() <= SMALL_BYTES);
+  }
+
+  /** The same for the large files that the last audit listed. It may run beside any other call. */
+  boolean areLargeFilesIntact() throws IOException {
+    return areIntact(file -> file.bytes() > SMALL_BYTES);
+  }
+
+  private boolean areIntact(Predicate<Entry> which) throws IOException {
+    long audit = audits.get();
+    Map<String, Long> dueAt = Map.copyOf(dueAudits);
+    ToLongFunction<Entry> due = file -> dueAt.getOrDefault(file.location(), Long.MAX_VALUE);
+    List<Entry> chosen = new ArrayList<>();
+    long bytes = 0;
+    for (Entry file :
+        listed.stream().filter(which).sorted(Comparator.comparingLong(due)).toList()) {
+      if (due.applyAsLong(file) <= audit
+          && chosen.size() < FILES_PER_AUDIT
+          && bytes < BYTES_PER_AUDIT) {
+        chosen.add(file);
+        bytes += file.bytes();
+        dueAudits.put(file.location(), audit + 1 + file.bytes() / BYTES_PER_AUDIT);
+      }
     }
-    List<Entry> due =
-        Stream.concat(jars.stream(), parts.stream())
-            .filter(file -> log.dueAudit(file) <= log.audits)
-            .sorted(Comparator.comparingLong(log::dueAudit))
-            .limit(FILES_PER_AUDIT)
-            .toList();
-    for (Entry file : due) {
-      log.dueAudits.put(file.location(), log.audits + 1 + file.bytes() / BYTES_PER_AUDIT_OF_REST);
-    }
-    return !records.files().askEach(due, file -> isIntact(file, log)).contains(false);
+    return !records.files().askEach(chosen, this::isIntact).contains(false);
   }
 
   /** Forgets the jars that the store has lost, and returns the others. */
@@ -118,25 +140,33 @@ final class LogWriter {
     return files;
   }
 
-  /** A file that cannot be read is as bad as a damaged one. */
-  private boolean isIntact(Entry file, Log log) {
+  /**
+   * A file that cannot be read is as bad as a damaged one, unless it has been given up meanwhile.
+   */
+  private boolean isIntact(Entry file) {
+    boolean isJar = file.location().equals(RecordDirectory.jarIn(directory, file.name()));
     String problem = "it fails its checksum";
     try {
-      if (!log.jars.containsKey(file.name())) {
+      if (!isJar) {
         var _ = records.readPart(file);
         return true;
       }
       byte[] jar = records.files().read(file.location(), 0, Math.toIntExact(file.bytes()));
       if (Bytes.sha256(jar).equals(file.name())) {
-        log.jars.replace(file.name(), Jar.STORED);
+        latest.jars.replace(file.name(), Jar.STORED);
         return true;
       }
     } catch (IOException | UncheckedIOException e) {
       problem = e.toString();
     }
-    LoggerFactory.getLogger(LogWriter.class).warn("replacing {}: {}", file.location(), problem);
-    log.jars.replace(file.name(), Jar.DAMAGED);
-    return false;
+    boolean isNeeded =
+        isJar
+            ? latest.jars.replace(file.name(), Jar.DAMAGED) != null
+            : file.location().startsWith(latest.location);
+    if (isNeeded) {
+      LoggerFactory.getLogger(LogWriter.class).warn("replacing {}: {}", file.location(), problem);
+    }
+    return !isNeeded;
   }
 
   /** Begins a log, and returns its number. The store may have lost anything meanwhile. */

@@ -295,6 +295,8 @@ final class RecordLog implements MetadataStore, RecordGate {
     final Scope scope = new Scope(environment.scheduler(), failure -> LOG.warn(failure.message()));
     final StoreRequests looking =
         new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
+    final StoreRequests readingBack =
+        new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
     final StoreRequests writing =
         new StoreRequests(scope, settings.ageTicks(), RecordLog.this::advance);
 
@@ -423,6 +425,13 @@ final class RecordLog implements MetadataStore, RecordGate {
       needsSnapshot |= !isWhole;
       retriesJars = !hasAllJars;
       auditTick = settings.ageTicks().getAsLong();
+      if (isWhole && readingBack.isReady()) {
+        readingBack.start(
+            "read-records-back",
+            writer.orElseThrow()::areLargeFilesIntact,
+            intact -> needsSnapshot |= !intact,
+            () -> needsSnapshot = true);
+      }
     }
 
     private boolean mayLeave() {
