@@ -29,7 +29,7 @@ A repair is planned by the copies that are worth reading, and allowed by that co
 | A serving job's older files on a silent worker | They are copied to a controller, and updates wait | A copy in the background would not stall, but would confirm on two disks that answer. Leaving them, as before, does that for good |
 | A table's | They stay while it has three copies that nothing speaks against | Nothing more is confirmed on them, and kept graphs would take the room that updates need |
 | Adding a copy under the old name, and striking none | No | A late order to delete old names would remove it |
-| One live copy, two silent ones, and no third disk | The file stays. The drain of one of them lets it move to the live workers | The same without that step makes the drain wait for the repair, and the repair for the drain |
+| One live copy, two silent ones, and no third disk | The file stays until both are drained. A drain lowers the number when it is asked for, or it would wait for the repair, and the repair for it | At first the drain of either let the file move to the live workers. [That lost data](../bugs/copies/drain-of-one-lost-worker-gives-up-anothers-copy.md) |
 | Which worker "cannot write" | One that has refused a copy or been stuck on it, with a back-off | The ledger's verdict includes slow processors and links |
 
 **What failed.** At first a controller was tried whenever a top-up was late. A slow link at the source makes every target late, so copies began again for ever; three tests of slow links showed it. Now only one stuck target, beside others that have finished, is replaced.

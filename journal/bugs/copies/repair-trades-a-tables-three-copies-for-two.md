@@ -6,8 +6,8 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** For a table, a copy on a worker that had been silent for 10 s counted for nothing, and a repair asked no controller.
 
-**Fix.** Tables are repaired by the rule for updates: [the one count](../../decisions/one-count-of-copies.md). A controller takes the third copy. Without one the file stays as it is, until a worker comes or a lost one is drained.
+**Fix.** Tables are repaired by the rule for updates: [the one count](../../decisions/one-count-of-copies.md). A controller takes the third copy. Without one the file stays as it is, until a worker comes or the lost ones are drained.
 
 **Cost.** Such a file may have one live copy for that long.
 
-**Tests.** `LostWorkersTest.repairBesideTwoLostWorkersKeepsTheirCopiesOfATableWithoutAThirdDisk`, and `twoLostWorkersCanBeDrainedInTurnWithoutAThirdDisk`.
+**Tests.** `LostWorkersTest.repairBesideTwoLostWorkersKeepsTheirCopiesOfATableWithoutAThirdDisk`.

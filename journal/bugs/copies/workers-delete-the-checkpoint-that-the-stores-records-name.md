@@ -7,7 +7,7 @@ Date: 2027-01-10. Status: fixed.
 **Cause.** Workers deleted a file once the controllers had a manifest without it. Lost controllers go back to the store's records, which may be older. The same held for repaired and dropped tables.
 
 **Fix.** A `Dataset` keeps the files that a write gives up until the store has that write, unless they can be computed again or the records name a copy in a store. A new leader deletes none until the store has its records, since it cannot know what the last one kept.
-`LateStore` also gives the cluster's store to all that was saved without one, so `--from-store` brings that back too. It waits until the workers can use the store, since a job cannot give it back. Such a job is marked, or an import would take it for one that had confirmed nothing, and begin it again.
+`LateStore` also gives the cluster's store to all that was saved without one, so `--from-store` brings that back too. It waits until the workers can use the store. Such a job is marked, or an import would take it for one that had confirmed nothing, and begin it again.
 
 **Cost.** During an outage of the store workers keep more files, and a drain waits for those. A job that is given the store confirms nothing until it has been copied there. One new record, in format 12.
 

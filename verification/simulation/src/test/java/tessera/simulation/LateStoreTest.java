@@ -122,6 +122,39 @@ class LateStoreTest extends ServingCluster {
     assertThat(get("job")).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", World.SHARED + "/larger"})
+  void jobFollowsTheClusterAwayFromAStoreThatNeverTookItsFiles(String next) {
+    cluster.workers().forEach(Machine::refuseSharedWrites);
+    cluster.setDefaultStore(STORE);
+    world.eventQueue().runFor(20 * SECOND);
+    world.shared().health().stallUnder(STORE + "/job-", 10_000 * SECOND);
+    cluster.workers().forEach(Machine::allowSharedWrites);
+
+    world.shared().makeDirectory(World.SHARED + "/larger");
+    cluster.setDefaultStore(next);
+    world.eventQueue().runFor(20 * SECOND);
+
+    call("job", adding(1));
+    assertThat(saved().getFirst().inStore())
+        .isEqualTo(next.isEmpty() ? Status.InStore.NO_STORE : Status.InStore.CURRENT);
+  }
+
+  @Test
+  void jobThatAnUpgradeGaveTheStoreIsNotBegunAgainIfControllersAreLostBeforeItsFirstCopy() {
+    giveStoreThatOnlyControllersSee();
+    cluster.machines().forEach(Machine::kill);
+    world.eventQueue().runFor(SECOND);
+    OldStore.setFormat(cluster, 11);
+    cluster.machines().forEach(cluster::start);
+    world.eventQueue().runFor(30 * SECOND);
+
+    loseControllers();
+    cluster.workers().forEach(worker -> worker.setMounted(true));
+
+    assertThat(get("job")).isEqualTo(100);
+  }
+
   private void giveStoreThatOnlyControllersSee() {
     cluster.workers().forEach(worker -> worker.setMounted(false));
     cluster.setDefaultStore(STORE);

@@ -129,7 +129,7 @@ public class LostWorkersTest {
   }
 
   @Test
-  void twoLostWorkersCanBeDrainedInTurnWithoutAThirdDisk() {
+  void drainOfOneOfTwoLostWorkersWaitsForThatOfTheOtherWithoutAThirdDisk() {
     start(1, 1, 4);
     publish();
     counters.cluster.controllers().getFirst().disk().health().setFreeBytes(0);
@@ -137,7 +137,12 @@ public class LostWorkersTest {
     off.forEach(Machine::cutPower);
     counters.runFor(30);
 
-    off.forEach(worker -> counters.await(beginDrain(worker)));
+    BooleanSupplier first = beginDrain(off.getFirst());
+    counters.runFor(60);
+    assertThat(first.getAsBoolean()).isFalse();
+    assertThat(files()).allMatch(file -> holdersWith(file).size() >= 3);
+    counters.await(beginDrain(off.getLast()));
+    counters.await(first);
 
     counters.update(1);
     assertThat(files()).allMatch(file -> holdersWith(file).size() >= 2);

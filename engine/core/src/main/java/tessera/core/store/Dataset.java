@@ -84,6 +84,11 @@ public final class Dataset {
       return offered.kept(dataset);
     }
 
+    /** What undoes {@link #takeStore}, if it got its store so. */
+    default Optional<Runnable> undoingOfStore() {
+      return Optional.empty();
+    }
+
     /** Has the dataset {@link #record} a manifest with these files in place of their sources. */
     void relocate(List<Manifest.Relocation> relocations);
   }
@@ -215,6 +220,17 @@ public final class Dataset {
   void giveStore(StoreLayout layout, Volumes volumes) {
     addCopy(owner.orElseThrow().takeStore(layout, id), volumes);
     storeCopies.getFirst().remakeParent();
+  }
+
+  /** Nothing has been confirmed by a store that has never had a copy. */
+  void leaveUnusedStoreUnless(String location) {
+    Optional<Runnable> undo = ownerForRepair().flatMap(Owner::undoingOfStore);
+    if (undo.isPresent()
+        && storeCopies.size() == 1
+        && storeCopies.getFirst().isUnusedBeside(location)) {
+      storeCopies.removeFirst().withdraw();
+      undo.get().run();
+    }
   }
 
   /** The same for a staged dataset, beginning with the manifest that it is to be adopted with. */

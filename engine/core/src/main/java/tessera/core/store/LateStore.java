@@ -5,9 +5,9 @@ import java.util.Optional;
 import tessera.protocol.Volumes;
 
 /**
- * Gives the cluster's store to what was saved without any. That cannot be undone, and updates then
- * wait for the store, so the records must have reached it, and the workers must be able to use it.
- * Runs on the event loop.
+ * Gives the cluster's store to what was saved without any. Updates then wait for the store, so the
+ * records must have reached it, and the workers must be able to use it. Until a job's first copy is
+ * whole, it follows the cluster to another store, or to none. Runs on the event loop.
  */
 final class LateStore {
   private record Attempt(StoreLayout layout, StoreProbe probe) {}
@@ -22,9 +22,12 @@ final class LateStore {
     this.leader = leader;
   }
 
-  /** Takes the datasets that lack a store. */
-  void advance(List<Dataset> lacking) {
+  void advance(List<Dataset> datasets) {
     String location = store.gate.store();
+    if (store.gate.hasInherited()) {
+      datasets.forEach(each -> each.leaveUnusedStoreUnless(location));
+    }
+    List<Dataset> lacking = datasets.stream().filter(Dataset::lacksStore).toList();
     boolean isDue = !lacking.isEmpty() && !location.isEmpty() && store.gate.hasInherited();
     attempt = attempt.filter(it -> isDue && it.layout.store().equals(location));
     if (isDue && attempt.isEmpty()) {

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import tessera.core.rpc.Peers;
 import tessera.core.task.Ticks;
@@ -66,9 +65,6 @@ public final class Membership {
   /** So that a drain can be repeated, as after its reply was lost. The latest last. */
   private final SequencedSet<String> givenUp = new LinkedHashSet<>();
 
-  /** The lost ones whose drain waits. The command repeats it to a new leader. */
-  private final Set<String> draining = new TreeSet<>();
-
   private Set<String> present = Set.of();
   private boolean spansMachines;
   private boolean hearsAny;
@@ -110,12 +106,7 @@ public final class Membership {
     return spansMachines;
   }
 
-  /** An operator is draining a lost worker, whose copies are therefore to be replaced. */
-  void beginDrain(String worker) {
-    draining.add(worker);
-  }
-
-  /** That drain has ended. */
+  /** An operator has asked to drain a worker that {@link #isLost}. */
   void remove(String worker) {
     lost.remove(worker);
     givenUp.add(worker);
@@ -147,7 +138,6 @@ public final class Membership {
     while (lost.size() > size - present.size()) {
       lost.removeFirst();
     }
-    draining.retainAll(lost);
   }
 
   private int names() {
@@ -170,8 +160,8 @@ public final class Membership {
   }
 
   /** The lost workers that have been drained, or are being. */
-  Stream<String> givenUp() {
-    return Stream.concat(givenUp.stream(), draining.stream());
+  Set<String> givenUp() {
+    return givenUp;
   }
 
   /** Whether each worker that is not lost is present. */

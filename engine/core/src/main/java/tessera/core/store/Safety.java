@@ -174,17 +174,17 @@ public final class Safety {
 
   /**
    * Whether a repair may replace the file by one on these disks. Fewer than are needed must be a
-   * gain, and cost no silent holder its copy unless the drain of a lost one waits for them.
+   * gain, and cost no silent holder its copy unless that very one has been drained.
    */
   boolean mayMoveTo(FileCopies file, List<Member> holders) {
     int usual = isIrreplaceable ? required : disks.expectedWorkers();
-    boolean isAwaited = file.copies().stream().anyMatch(it -> it.disk().equals(Disk.GIVEN_UP));
+    int had = isIrreplaceable ? file.count(Presence.UNKNOWN) : kept(file);
     boolean mayGain =
         holders.size() > file.sound()
-            && (!isIrreplaceable || isAwaited || kept(file) == file.readable(_ -> true));
+            && (!isIrreplaceable || kept(file) == file.readable(_ -> true));
     // A drained worker's copy is kept until the repair is recorded, so it still protects the file.
     int gain = file.readable(_ -> true) <= 1 ? Math.min(2, least()) : least();
-    int enough = mayGain ? Math.max(gain, Math.min(usual, kept(file))) : Math.max(usual, least());
+    int enough = mayGain ? Math.max(gain, Math.min(usual, had)) : Math.max(usual, least());
     return holders.size() >= enough && disks.anyRemains(holders);
   }
 

@@ -223,7 +223,7 @@ public final class Store {
       followWorkers();
       Stream.of(unreadableDisks, unlistedDisks, failedWrites.keySet())
           .forEach(disks -> disks.removeIf(holder -> !holders.isAlive(holder)));
-      lateStore.advance(datasets.values().stream().filter(Dataset::lacksStore).toList());
+      lateStore.advance(List.copyOf(datasets.values()));
       scheduler.tick();
     }
     if (datasets.values().removeIf(Dataset::isUnused)) {
@@ -331,18 +331,12 @@ public final class Store {
         && clock.now() >= Membership.REDIALLED_TICKS;
   }
 
-  /**
-   * Stops counting a lost worker, unless some file cannot do without it. Returns whether it did.
-   */
+  /** Stops counting a lost worker. Returns whether every file can do without it. */
   public boolean forget(String lostWorker) {
-    membership.beginDrain(lostWorker);
+    membership.remove(lostWorker);
+    recordMembership();
     reviewSoon();
-    boolean unneeded = datasets.values().stream().allMatch(each -> each.canDoWithout(lostWorker));
-    if (unneeded) {
-      membership.remove(lostWorker);
-      recordMembership();
-    }
-    return unneeded;
+    return datasets.values().stream().allMatch(each -> each.canDoWithout(lostWorker));
   }
 
   /** Whether some file that only leavers hold is on its way to a worker that stays. */

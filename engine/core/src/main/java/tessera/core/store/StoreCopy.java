@@ -411,6 +411,24 @@ public final class StoreCopy {
     record(lastCopy().map(copy -> copy.withHistory(history)), copiedAtNanos());
   }
 
+  /** Whether it is in another store than this, and has no copy yet. */
+  boolean isUnusedBeside(String other) {
+    return !location().equals(Locations.plain(other)) && recordedCopies().findAny().isEmpty();
+  }
+
+  /** Erases its record. Its files are removed only if the store answers. */
+  void withdraw() {
+    endPass();
+    store.copyRecords.write(key, Optional.empty(), () -> {});
+    store.gate.await(Need.STORED, this::removeUnlessTakenAgain);
+  }
+
+  private void removeUnlessTakenAgain() {
+    if (!store.hasCopyIn(directory())) {
+      store.removeShared(StoreLayout.parentOf(directory()), _ -> {});
+    }
+  }
+
   boolean isRemoved() {
     return removed;
   }

@@ -44,7 +44,8 @@ public final class MissingStoreCopies {
   private static void give(Term term, Scheduler scheduler, String store) {
     for (JobMetadata job : JobMetadata.inherited(term, scheduler)) {
       if (lacksStore(job) && !term.inherits(GIVEN + job.id)) {
-        term.convert(new Term.Changes().put(GIVEN + job.id, String.class, store));
+        Term.Changes mark = job.givenStore.changeTo(new JobMetadata.GivenStore());
+        term.convert(mark.put(GIVEN + job.id, String.class, store));
       }
     }
     var layout = new StoreLayout(store, "upgrade-" + Long.toHexString(term.version().author()));

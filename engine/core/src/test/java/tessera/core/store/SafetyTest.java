@@ -185,7 +185,8 @@ class SafetyTest {
           a b:lost c:lost d          | RECOMPUTABLE | a b c               | a d     | true
           a b:lost c:lost d          | RESULT       | a b c               | a d     | false
           a b:lost c:lost d x        | RESULT       | a b c               | a d x   | true
-          a b:lost c:givenUp d       | RESULT       | a b c               | a d     | true
+          a b:lost c:givenUp d       | RESULT       | a b c               | a d     | false
+          a b:givenUp c:givenUp d    | RESULT       | a b c               | a d     | true
           a b c:lost x y             | RESULT       | a x y               | a b     | false
           a b c:lost                 | RESULT       | a b:absent c        | a b     | false
           a b:lost c:lost d          | UPDATES      | a b c               | a d     | false

@@ -96,19 +96,9 @@ final class AcknowledgedSurvivesTwoDisks extends Invariant implements Observer {
     Saved before = byName.put(next.spec.name(), next);
     if (before != null && acknowledgedAfter.containsKey(job) && !isCopiedBack(before, next)) {
       int left =
-          fewestCopies(
-              before,
-              at -> copies.isIntact(at) && !copies.mayHaveBeenUnreadable(at) && !isGivenUp(at));
+          fewestCopies(before, at -> copies.isIntact(at) && !copies.mayHaveBeenUnreadable(at));
       require(next, left, "recorded a checkpoint");
     }
-  }
-
-  /** Whether an operator has said that its disk is gone, by draining a worker that is lost. */
-  private boolean isGivenUp(Place place) {
-    return drained.contains(place.holder())
-        && read(Membership.Recorded.class, Membership.KEY)
-            .filter(members -> members.lost().contains(place.holder()))
-            .isPresent();
   }
 
   /** A repair from the store, which keeps its copy. Those files had none on any disk before. */

@@ -17,6 +17,7 @@ import tessera.core.store.Membership;
 import tessera.core.store.StoreCopy;
 import tessera.protocol.Frames;
 import tessera.protocol.Message;
+import tessera.protocol.Reply;
 import tessera.protocol.Request;
 import tessera.protocol.Wire;
 import tessera.simulation.fault.Damage;
@@ -42,7 +43,10 @@ public final class OnlyADrainLowersCopies extends Invariant implements Observer 
   /** All the files that a machine's present process has had. */
   private record Boot(int number, Set<String> files) {}
 
+  private record Asked(Machine operator, long id) {}
+
   private final Cluster cluster;
+  private final Map<Asked, String> asked = new HashMap<>();
   private final DurableCopies copies;
   private final LeaderContacts contacts;
   private final Map<Machine, Boot> boots = new HashMap<>();
@@ -52,7 +56,6 @@ public final class OnlyADrainLowersCopies extends Invariant implements Observer 
   /** The recorded number of copies, from each time on. */
   private final NavigableMap<Long, Integer> factors = new TreeMap<>(Map.of(0L, 0));
 
-  private List<String> givenUp = List.of();
   private long mostTogether;
 
   /** It must see the cluster from its start. */
@@ -85,11 +88,20 @@ public final class OnlyADrainLowersCopies extends Invariant implements Observer 
 
   @Override
   public void sent(Machine from, Machine to, ByteBuffer frame) {
-    if (!cluster.isWorker(from)
-        && !cluster.isWorker(to)
-        && Frames.decode(frame).message()
-            instanceof Message.ClientRequest(long _, Request.Drain(String name))) {
+    if (cluster.isWorker(from) || cluster.isWorker(to)) {
+      return;
+    }
+    Message message = Frames.decode(frame).message();
+    if (message instanceof Message.ClientRequest(long id, Request.Drain(String name))) {
       drained.add(name);
+      asked.put(new Asked(from, id), name);
+    } else if (message instanceof Message.ClientReply answer) {
+      String name = asked.remove(new Asked(to, answer.id()));
+      if (name != null && answer.reply() instanceof Reply.Accepted) {
+        read(Membership.Recorded.class, Membership.KEY)
+            .filter(members -> members.givenUp().contains(name))
+            .ifPresent(members -> checkDrain(from, name, members));
+      }
     }
   }
 
@@ -99,7 +111,7 @@ public final class OnlyADrainLowersCopies extends Invariant implements Observer 
     if (members.isEmpty()) {
       mostTogether = 0;
     } else if (puts.containsKey(Membership.KEY)) {
-      checkMembers(leader, members.get());
+      checkMembers(members.get());
     }
     int factor = members.map(Membership.Recorded::copies).orElse(0);
     if (factor != factors.lastEntry().getValue()) {
@@ -120,22 +132,19 @@ public final class OnlyADrainLowersCopies extends Invariant implements Observer 
         });
   }
 
-  private void checkMembers(Machine leader, Membership.Recorded members) {
+  private void checkMembers(Membership.Recorded members) {
     if (members.copies() < Math.min(SavedMeansDurable.COPIES, mostTogether - drained.size())) {
       broken(
           "%d copies are to do for %d workers, of which only %s were drained",
           members.copies(), mostTogether, drained);
     }
-    for (String name : members.givenUp()) {
-      if (!givenUp.contains(name)) {
-        world.reach("a lost worker was drained");
-        cluster.ensemble().metadata().keySet().stream()
-            .filter(
-                it -> it.startsWith(CHECKPOINT) || it.startsWith(PublishedMeansDurable.MANIFEST))
-            .forEach(key -> checkDrain(leader, name, members, key));
-      }
-    }
-    givenUp = members.givenUp();
+  }
+
+  private void checkDrain(Machine leader, String name, Membership.Recorded members) {
+    world.reach("a lost worker was drained");
+    cluster.ensemble().metadata().keySet().stream()
+        .filter(it -> it.startsWith(CHECKPOINT) || it.startsWith(PublishedMeansDurable.MANIFEST))
+        .forEach(key -> checkDrain(leader, name, members, key));
   }
 
   private void checkDrain(Machine leader, String name, Membership.Recorded members, String key) {
@@ -194,7 +203,6 @@ public final class OnlyADrainLowersCopies extends Invariant implements Observer 
 
   private long intactAmong(List<Place> places) {
     return places.stream()
-        .filter(place -> !drained.contains(place.holder()))
         .filter(place -> copies.isIntact(place) && !copies.mayHaveBeenUnreadable(place))
         .count();
   }

@@ -497,7 +497,7 @@ scheduler.schedule(LENGTH, () -> {
           """
           core/store/Repair | case SCRUBBING -> isOwn | case SCRUBBING -> true | drainOfALostWorkerWaitsWhileTheOthersAreBackWithEmptyDisks
           core/store/Membership | lost.size() > size - present.size() | lost.size() > Math.min(3, size - present.size()) | firstOfFourLostWorkersStillCountsOnceTheOthersAreDrained
-          core/store/Safety | (isIrreplaceable && !disk.drained()) | (data.content == Content.UPDATES && !disk.drained()) | repairBesideTwoLostWorkersKeepsTheirCopiesOfATableWithoutAThirdDisk
+          core/store/Safety | usual = isIrreplaceable ? required | usual = data.content == Content.UPDATES ? required | repairBesideTwoLostWorkersKeepsTheirCopiesOfATableWithoutAThirdDisk
           core/store/Safety | isIrreplaceable ? disks.replicationFactor() - inStore : 1 | data.hadAllCopies && data.content == Content.RESULT ? 1 : isIrreplaceable ? disks.replicationFactor() - inStore : 1 | tableKeepsAControllersCopyWhenOneOfTwoLostWorkersReturns
           """)
   void copyThatIsLostToADrainOrARepairIsCaught(

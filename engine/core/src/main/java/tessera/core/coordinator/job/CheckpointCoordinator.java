@@ -510,10 +510,23 @@ final class CheckpointCoordinator implements Dataset.Owner {
 
   @Override
   public String takeStore(StoreLayout offered, long id) {
-    Term.Changes changes = metadata.givenStore.changeTo(new JobMetadata.GivenStore());
-    metadata.submitted.set(metadata.job().mapSpec(it -> it.withStore(offered.store())), changes);
-    metadata.term.write(changes);
+    setStore(offered.store());
     return StoreLayout.checkpointOf(metadata.spec()).orElseThrow();
+  }
+
+  @Override
+  public Optional<Runnable> undoingOfStore() {
+    return metadata
+        .givenStore
+        .get()
+        .filter(_ -> metadata.isIrreplaceable())
+        .map(_ -> () -> setStore(""));
+  }
+
+  private void setStore(String location) {
+    Term.Changes changes = metadata.givenStore.changeTo(new JobMetadata.GivenStore());
+    metadata.submitted.set(metadata.job().mapSpec(spec -> spec.withStore(location)), changes);
+    metadata.term.write(changes);
   }
 
   /** When re-replication last replaced a file. */
