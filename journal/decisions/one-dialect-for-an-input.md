@@ -24,9 +24,22 @@ One line could decide: the first of any part bound that part anew, and any one s
 | Where `NA` is null | Only if both columns have URLs | In any crawl: links from pages to countries would lose Namibia |
 | A link between two words in a crawl | `--no-header` keeps it, as 0.4.0 documents. A rule of dashes and `(300 rows)` stay bad even so | No way to keep it: files that 0.4.0 read rightly would have no option |
 | A line without a URL that has a weight | A link, since no header or footer has one | A bad record: that refused a graph of mixed ids whose first part had only URLs |
-| When an input is a crawl | All its first links have two URLs, but for two stray lines and two odd ids | Half of them do. That refused the simulator's graph, in which one id in five is a user's, and DuckDB's example of two links |
-| An exponent that hides digits | Accepted as R and Java write it | Any whole value: a spreadsheet's `1.23457E+11` would join pages |
+| When an input is a crawl | All its first links have two URLs, but for two stray lines, two odd sources and under half of the targets | Half of them do. That refused the simulator's graph, in which one id in five is a user's, and DuckDB's example of two links |
+| An exponent that hides digits | Accepted as R writes it, and below 2^24 as Java does | Any whole value: a spreadsheet's `1.23457E+11` would join pages |
 
 ## What is left
 
 Joined targets and keys are still judged only at the start of an input, or of a file whose first line shows another writer. `%g` writes 1,000,001 as R writes a million; such a file fails at its first id that keeps six digits.
+
+`null`, `None` and `nan` are still pages, and so is `NULL` in `--vertices`: unlike a quoted `"NA"`, no spelling in text would keep one that is meant. `employee,manager,from,to` still ranks its years, since its names are those of `date,subject,from,to`.
+
+## Speed
+
+Processor time of one thread to bind and scan, as the best of eight passes, in three runs of each build in turn on a busy machine:
+
+| Input | 0.4.0 | After |
+|---|---|---|
+| 12M links of `sites`, rows in 64 files of zstd | 982, 1,092, 1,153 ms | 1,049, 1,065, 1,035 ms |
+| 3M links, pairs in 16 plain files | 202, 218, 235 ms | 211, 237, 245 ms |
+
+The first binding in a process takes 10 to 130 ms longer.

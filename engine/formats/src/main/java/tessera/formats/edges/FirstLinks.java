@@ -2,6 +2,7 @@ package tessera.formats.edges;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -31,10 +32,12 @@ record FirstLinks(List<String> sources, List<String> targets) {
 
   /**
    * The group is what joins two URLs. It may be anything but what leads to a URL within another, as
-   * in {@code ?next=http://}, which is one of the signs of a URL's own syntax.
+   * in {@code ?next=http://}, which is a sign of a URL's own syntax, a quote, a bracket or a
+   * letter.
    */
   private static final Pattern SECOND_URL =
-      Pattern.compile("(?s)://.*?((?:<\\w+/?>|[^\\w=/?#*:+(&.%!-]|([#*:+&!-])\\2)++)https?://");
+      Pattern.compile(
+          "(?s)://.*?((?:<\\w+/?>|[^\\w\\P{ASCII}\"'<\\[{=/?#*:+(&.%!-]|([#*:+&!-])\\2)++)[\"']?https?://");
 
   private static final Pattern HIVE_LIST = Pattern.compile("(\002)");
 
@@ -61,18 +64,20 @@ record FirstLinks(List<String> sources, List<String> targets) {
     Predicate<Integer> isJoined = at -> several.matcher(targets.get(at)).find();
     // A page that has another record with one target has one link in each. So have all, if more
     // pages have several such records than seem to have a list.
-    Map<String, Long> plain =
+    Map<String, Set<String>> plain =
         IntStream.range(0, targets.size())
             .boxed()
             .filter(isJoined.negate())
-            .collect(Collectors.groupingBy(sources::get, Collectors.counting()));
+            .collect(
+                Collectors.groupingBy(
+                    sources::get, Collectors.mapping(targets::get, Collectors.toSet())));
     List<Integer> lists =
         IntStream.range(0, Math.min(targets.size(), JUDGED))
             .boxed()
             .filter(isJoined.and(at -> !plain.containsKey(sources.get(at))))
             .toList();
     if (!lists.isEmpty()
-        && lists.size() >= plain.values().stream().filter(links -> links > 1).count()) {
+        && lists.size() >= plain.values().stream().filter(links -> links.size() > 1).count()) {
       String target = targets.get(lists.getFirst());
       Matcher joint = several.matcher(target);
       String sign =

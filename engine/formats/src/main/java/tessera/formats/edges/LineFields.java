@@ -181,8 +181,8 @@ final class LineFields {
 
   /**
    * An id with a point or an exponent. Where that leaves out its last digits, they may have been
-   * rounded. Java, which puts no sign before the exponent, drops only zeros. So does R, which drops
-   * them if that is shorter, and keeps more digits than spreadsheets and {@code %g} do.
+   * rounded. Java, which puts no sign before the exponent, drops only zeros while a float is exact.
+   * So does R, which drops them if that is shorter, and keeps more digits than spreadsheets do.
    */
   private long wholeNumber(int start) {
     double value = unusualNumber(start);
@@ -195,7 +195,8 @@ final class LineFields {
     int digits = exact.precision() - exact.scale();
     boolean byR =
         field.contains("e+") && field.length() < digits && exact.precision() < ROUNDED_DIGITS;
-    if (value >= EXACT_DOUBLES || (exact.scale() < 0 && value > 0 && field.contains("+") && !byR)) {
+    boolean byJava = !field.contains("+") && value < 1 << Float.PRECISION;
+    if (value >= EXACT_DOUBLES || (exact.scale() < 0 && value > 0 && !byJava && !byR)) {
       fail(Fault.ID_ROUNDED);
     } else if (exact.compareTo(BigDecimal.valueOf((long) value)) != 0) {
       fail(Fault.SYNTAX);

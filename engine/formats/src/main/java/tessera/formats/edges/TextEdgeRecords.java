@@ -31,7 +31,8 @@ final class TextEdgeRecords extends EdgeRecords {
   private static final Pattern MAY_START_WITH_ID = Pattern.compile("#[^#\\s]");
 
   /** In a crawl, an odd target may have brackets too. */
-  private static final Pattern LIST_OF_URLS = Pattern.compile("(?s).[\"']?\\w+://.*[\"',].*[\\]}]");
+  private static final Pattern LIST_OF_URLS =
+      Pattern.compile("(?s)\\[]|\\{}|.[\"']?\\w+://.*[\"',].*[\\]}]");
 
   private final TextEdgeBuilder edges;
   private final EdgeReader.TextSink sink;

@@ -3,7 +3,6 @@ package tessera.formats.records;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Collections;
-import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tessera.api.BadInputException;
@@ -157,12 +156,10 @@ final class DelimitedLines implements LineParser {
         && (fields.count > usualFields || !selection.accepts(fields.count))
         && fitsAtTabs(text, start)) {
       // A link may have a weight, or a further column, in what tabs would make part of an id.
-      List<String> blanks = fields.toStrings(text);
-      if (!content.areLinks()
-          || !(content.choosesColumns() || FirstLines.isNumber(blanks.getLast()))) {
+      if (!content.areLinks()) {
         var _ = fields.splitAtTabs(text, start, trim);
       } else if (!content.choosesColumns()
-          || !content.idsIn(blanks).stream().allMatch(FirstLines::isUrl)) {
+          || !content.idsIn(fields.toStrings(text)).stream().allMatch(FirstLines::isUrl)) {
         return ONE_SEPARATOR;
       }
     }

@@ -113,10 +113,14 @@ record HeaderDoubts(String location, List<List<String>> lines, Dialect dialect, 
               && first.size() == 1
               && (header == Header.ABSENT || naming != Naming.KNOWN);
       return lone && (later.isEmpty() || later.stream().anyMatch(plain));
-    } else if (content.kind() == Kind.RECORDS
-        || (!isFirst && links && content.kind() != Kind.REDIRECTS && dialect.ids().haveUrls())) {
-      // A job's own parser sees the line, and in a crawl it is a bad record if it is a header.
+    } else if (content.kind() == Kind.RECORDS) {
+      // A job's own parser sees the line.
       return false;
+    } else if (!isFirst && links && content.kind() != Kind.REDIRECTS && dialect.ids().haveUrls()) {
+      // Readers take a header for a bad record. A file's own may give its columns another order.
+      return plain.test(first)
+          && (naming == Naming.PARTIAL
+              || (naming == Naming.UNKNOWN && !PART.matcher(location).matches()));
     } else if (naming == Naming.KNOWN || (naming == Naming.DOUBTFUL && isFirst)) {
       return true;
     } else if (isFirst
@@ -180,14 +184,16 @@ record HeaderDoubts(String location, List<List<String>> lines, Dialect dialect, 
   }
 
   /**
-   * Whether an id has several digits, which few names do, and one below it is as long or differs
-   * only in its number. So it is with hashes, UUIDs and {@code user17}.
+   * Whether an id has several digits, and either one below differs only in its number, as with
+   * {@code user17}, or the digits are within it and most ids below are as long, as with hashes and
+   * UUIDs.
    */
   private boolean isNumberedAsBelow() {
     for (String id : ids()) {
       Predicate<String> isAsLong = other -> digitsIn(other) > 1 && other.length() == id.length();
+      boolean isHash = digitsIn(stemOf(id)) > 0 && most(below().toList(), isAsLong);
       if (digitsIn(id) > 1
-          && below().anyMatch(isAsLong.or(other -> stemOf(other).equals(stemOf(id))))) {
+          && (isHash || below().map(HeaderDoubts::stemOf).anyMatch(stemOf(id)::equals))) {
         return true;
       }
     }

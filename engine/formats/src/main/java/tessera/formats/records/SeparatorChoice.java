@@ -99,7 +99,10 @@ record SeparatorChoice(
     if (!content.hasProse()) {
       left.add(' ');
       // A line without tabs is split at spaces, so a few tabs show nothing unless they are needed.
-      left.removeIf(sign -> sign == '\t' && !isUsual(sign) && fitting(sign) <= fitting(' '));
+      // After a link between spaces, one may set off a note.
+      boolean mayBeNotes = content.areLinks() && !hasTab(lines.getFirst());
+      left.removeIf(
+          sign -> sign == '\t' && !isUsual(sign) && (mayBeNotes || fitting(sign) <= fitting(' ')));
     }
     long best = left.stream().mapToLong(this::fitting).max().orElseThrow();
     if (best == 0
@@ -303,6 +306,12 @@ record SeparatorChoice(
   private boolean isId(String field, boolean isTarget, char sign) {
     boolean list = isTarget && listSeparator.isPresent();
     String id = list ? field.split(Pattern.quote(listSeparator.get()), -1)[0] : field;
+    if (sign == '\t'
+        && !isTarget
+        && content.areLinks()
+        && id.matches("\\S+://\\S* +https?://\\S*")) {
+      return false;
+    }
     return id.isEmpty()
         ? list || content.hasPhrases()
         : content.numericIds() ? FirstLines.isNumber(id) : sign == named || id.indexOf('\t') < 0;

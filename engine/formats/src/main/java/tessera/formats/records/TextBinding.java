@@ -39,7 +39,7 @@ public final class TextBinding {
 
   private static final Pattern PAGE_OR_NULL = Pattern.compile("(?s).*[:/].*|NA|NULL|\\\\N|");
 
-  /** How many of a crawl's first lines may be stray, and how many may have one odd id. */
+  /** How many of a crawl's first lines may be stray, and how many may have an odd source. */
   private static final int ODD_LINES = 2;
 
   /** How many first lines show the usual shape. Any odd one among them is outnumbered. */
@@ -340,8 +340,10 @@ public final class TextBinding {
         urls.stream()
             .filter(ids -> !ids.stream().allMatch(PAGE_OR_NULL.asMatchPredicate()))
             .count();
+    long oddSources =
+        urls.stream().filter(ids -> !PAGE_OR_NULL.matcher(ids.getFirst()).matches()).count();
     if (strays.size() <= Math.min(ODD_LINES, urls.size() - 1)) {
-      if (content.areLinks() && mixed <= ODD_LINES && 2 * mixed < urls.size()) {
+      if (content.areLinks() && oddSources <= ODD_LINES && 2 * mixed < urls.size()) {
         return Ids.ONLY_URLS;
       } else if (strays.stream().noneMatch(line -> line.matches(".*[0-9].*"))) {
         return Ids.URLS;

@@ -47,9 +47,9 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
       Pattern.compile("(?i)\\s*[-+]?([0-9]*\\.?[0-9]+\\.?(e[-+]?[0-9]+)?|nan|inf(inity)?)\\s*");
   private static final Pattern FRACTION = Pattern.compile("\\s*[-+]?[0-9]*\\.[0-9]+\\s*");
 
-  /** In brackets, or numbers alone. {@code 0,5} may be one number. */
-  static final Pattern SPELT =
-      Pattern.compile("(?s)\\s*[\\[{].*|(?![-+]?[0-9]+,[0-9]+$)[-+.0-9eE]++[, ][-+.0-9eE, ]++");
+  /** Without brackets. {@code 0,5} may be one number. */
+  private static final Pattern BARE_LIST =
+      Pattern.compile("(?![-+]?[0-9]+,[0-9]+$)[-+.0-9eE]++[, ][-+.0-9eE, ]++");
 
   /** The names of dimensions are alike but for a number, or are single letters. */
   private static final Pattern DIMENSION = Pattern.compile("(.*?)[0-9]+|\\p{L}");
@@ -198,7 +198,8 @@ record VectorColumns(OptionalInt id, Shape shape, List<Integer> elements) {
   private static Optional<Shape> shapeOf(Schema schema, int column, List<String> firstRecord) {
     if (!schema.isTyped()) {
       String field = column < firstRecord.size() ? firstRecord.get(column) : "";
-      return SPELT.matcher(field).matches()
+      boolean bare = column > 0 && BARE_LIST.matcher(field).matches();
+      return (bare || field.matches("(?s)\\s*[\\[{].*"))
           ? Optional.of(Shape.SPELT_LIST)
           : Optional.of(Shape.WIDE)
               .filter(_ -> field.isEmpty() || (schema.hasNames() && column > 0) || isNumber(field));

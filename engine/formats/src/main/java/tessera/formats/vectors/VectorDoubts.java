@@ -1,11 +1,11 @@
 package tessera.formats.vectors;
 
-import java.util.Arrays;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import tessera.api.BadInputException;
 import tessera.formats.records.Printable;
@@ -23,7 +23,8 @@ record VectorDoubts(String location, List<List<String>> lines) {
   private static final Predicate<String> IS_POSITION =
       Pattern.compile("0|[1-9][0-9]{0,17}").asMatchPredicate();
   private static final Pattern ENDS_IN_NUMBER =
-      Pattern.compile("(.+)[\\s,;|:\001]([-+]?[0-9]*\\.?[0-9]+([eE][-+]?[0-9]+)?)");
+      Pattern.compile(
+          "(.+)(?:[\\s,;|\001]|(?<!:\\d\\d):(?=.*\\.))([-+]?[0-9]*\\.?[0-9]+([eE][-+]?[0-9]+)?)");
   private static final Predicate<String> IS_WHOLE =
       Pattern.compile("[-+]?[0-9]+").asMatchPredicate();
 
@@ -88,26 +89,27 @@ record VectorDoubts(String location, List<List<String>> lines) {
     if (!keys.stream().allMatch(VectorDoubts::isWhole)) {
       return false;
     }
-    double[] values = keys.stream().mapToDouble(Double::parseDouble).toArray();
-    long distinct = DoubleStream.of(values).distinct().count();
-    if (values.length < ASCENDING_ROWS) {
-      return distinct == values.length
+    // Doubles would merge consecutive ids of 18 digits.
+    List<BigDecimal> values = keys.stream().map(key -> new BigDecimal(key.strip())).toList();
+    int distinct = new TreeSet<>(values).size();
+    if (values.size() < ASCENDING_ROWS) {
+      return distinct == values.size()
           && keys.stream().allMatch(IS_WHOLE)
           && haveNoWholeNumbers(lines, others);
     }
-    double[] first = Arrays.copyOf(values, ASCENDING_ROWS);
+    List<BigDecimal> first = values.subList(0, ASCENDING_ROWS);
     boolean ascend =
-        Arrays.equals(first, DoubleStream.of(first).sorted().toArray())
-            && 2 * DoubleStream.of(first).distinct().count() >= first.length;
+        first.equals(first.stream().sorted().toList())
+            && 2 * new TreeSet<>(first).size() >= first.size();
     boolean fractions =
         !lines.stream()
             .flatMap(row -> others.stream().map(row::get))
             .allMatch(VectorDoubts::isWhole);
-    return ascend || (fractions && 8 * distinct > 7L * values.length);
+    return ascend || (fractions && 8 * distinct > 7 * values.size());
   }
 
   private static boolean isWhole(String field) {
-    return field.matches("\\s*[-+]?[0-9.]+([eE][-+]?[0-9]+)?\\s*")
+    return field.matches("\\s*[-+]?[0-9.]+([eE][-+]?[0-9]{1,3})?\\s*")
         && VectorColumns.isNumber(field)
         && Double.parseDouble(field) % 1 == 0;
   }
