@@ -302,6 +302,39 @@ class RecordHistoriesTest extends RecordsCluster {
   }
 
   @Test
+  void controllersThatWentBackDoNotLeaveAStoreThatHasLaterRecords() {
+    serve();
+    cluster.machines().forEach(Machine::kill);
+    Runnable snapshot = cluster.ensemble().setAside();
+    cluster.machines().forEach(cluster::start);
+    ask(adding(1));
+    cluster.machines().forEach(CountingCluster::takeAway);
+    snapshot.run();
+    cluster.setDefaultStore(NEXT);
+    cluster.machines().forEach(cluster::start);
+    requireNoAnswer();
+
+    cluster.setDefaultStore(STORE);
+
+    assertThat(get("job")).isEqualTo(101);
+  }
+
+  @Test
+  void heirMovesToAStoreThatItsPredecessorHasLeft() {
+    serve();
+    cluster.setDefaultStore(NEXT);
+    world.eventQueue().runFor(15 * SECOND);
+    cluster.machines().forEach(CountingCluster::takeAway);
+    Cluster heir = startHeir("heir", NEXT, "");
+    valueIn(heir, 1);
+
+    heir.setDefaultStore(STORE);
+    world.eventQueue().runFor(15 * SECOND);
+
+    assertThat(valueIn(heir, 1)).isEqualTo(new TableReply.Value(100));
+  }
+
+  @Test
   void heirTakesTheRecordsThatItWasGivenBesideThoseOfACopy() {
     serve();
     cluster.machines().forEach(Machine::kill);

@@ -36,6 +36,7 @@ final class Comparison {
   private final RecordState own;
   private final Optional<Place> place;
   private final Optional<Owner> self;
+  private final Map<String, byte[]> entries;
 
   /** {@code self} is the owner that these controllers have become in that store. */
   Comparison(
@@ -44,6 +45,7 @@ final class Comparison {
       Disks disks,
       Survey survey,
       RecordSettings settings) {
+    this.entries = entries;
     this.settings = settings;
     this.disks = disks;
     this.survey = survey;
@@ -63,7 +65,11 @@ final class Comparison {
     // Controllers that may lack writes may have forgotten that they became its owner.
     return survey
         .lastOwner()
-        .filter(it -> disks == Disks.INTACT && settings.isOwn(it))
+        .filter(
+            it ->
+                disks == Disks.INTACT
+                    && settings.isOwn(it)
+                    && !FormerStores.claimsIn(entries).contains(it))
         .filter(it -> self.filter(earlier -> earlier.isBefore(it)).isPresent());
   }
 
@@ -74,7 +80,10 @@ final class Comparison {
         .filter(
             it ->
                 self.map(it::isBefore)
-                    .orElse(!settings.isOwn(it) && survey.head().isPresent() && !hasNews()));
+                    .orElse(
+                        !settings.isOwn(it)
+                            && !own.isBlank()
+                            && (!hasNews() || survey.left().equals(Optional.of(it)))));
   }
 
   private boolean hasNews() {
@@ -116,7 +125,7 @@ final class Comparison {
 
   List<Doubt> doubts() {
     List<Doubt> doubts = new ArrayList<>();
-    if (former().isPresent()) {
+    if (former().isPresent() && !(self.isEmpty() && former().equals(survey.left()))) {
       doubts.add(
           keeping(
               former(),
@@ -124,11 +133,16 @@ final class Comparison {
                   .formatted(store)));
     }
     if (wasLeft()) {
+      String rest =
+          hasNews()
+              ? "from the records that it left here"
+              : "from the controllers' records, even if they have none";
       doubts.add(
-          keeping(
+          new Doubt(
               survey.records().markOf(survey.left().orElseThrow()),
-              "this cluster has left %s for another store or none, and may have gone on there. Give it its latest \"store\" setting. To go on without what it did there, run \"tessera accept-records\""
-                  .formatted(store)));
+              "waits for an operator, since this cluster has left %s for another store or none, and may have gone on there. Give it its latest \"store\" setting. To give up what it did there, and go on %s, run \"tessera accept-records\""
+                  .formatted(store, rest),
+              !hasNews()));
     }
     if (disks == Disks.COPIED && (hasNews() || survey.hasForks())) {
       doubts.add(
@@ -152,7 +166,12 @@ final class Comparison {
             && !own.isBlank()
             && !hasNews()
             && place.stream()
-                .allMatch(it -> survey.left().stream().allMatch(left -> left.isBefore(it.owner())));
+                .allMatch(
+                    it ->
+                        survey.left().stream()
+                            .allMatch(
+                                left ->
+                                    left.isBefore(it.owner()) || FormerStores.lists(entries, it)));
     return survey.left().isPresent() && !knowsBetter;
   }
 

@@ -221,7 +221,9 @@ public final class RecordCheck {
         stopLeading();
       } else if (doubts().stream().noneMatch(Doubt::keepsOwn) && found.get().callsForImport()) {
         // A deposed leader, to which its successor's records look later, gets no further.
-        writeAndTakeOver(RecordImport.mark(survey.records().name()));
+        Map<String, byte[]> mark = new TreeMap<>(RecordImport.mark(survey.records().name()));
+        survey.left().ifPresent(it -> mark.put(RecordImport.DESPITE, Wire.encode(Owner.class, it)));
+        writeAndTakeOver(mark);
       }
     }
   }

@@ -59,6 +59,9 @@ public final class RecordImport {
   /** Comes with the mark, and names the records. */
   static final String SOURCE = "records-importing-from";
 
+  /** Comes with the mark, if an operator has overruled that this owner has left the store. */
+  static final String DESPITE = "records-importing-despite";
+
   /** Leaders that reached neither the store nor a worker that is heard may have made stamps. */
   private static final long SKIPPED_TERMS = 8;
 
@@ -147,8 +150,8 @@ public final class RecordImport {
       }
     }
     Map<String, byte[]> own = new TreeMap<>(metadata.initial());
-    own.keySet().removeAll(Set.of(IMPORTING, SOURCE));
-    scope.post(() -> write(own, List.of(IMPORTING, SOURCE), () -> scope.post(done, own)));
+    own.keySet().removeAll(Set.of(IMPORTING, SOURCE, DESPITE));
+    scope.post(() -> write(own, List.of(IMPORTING, SOURCE, DESPITE), () -> scope.post(done, own)));
   }
 
   /** On a task. */
@@ -189,6 +192,7 @@ public final class RecordImport {
     Optional<String> objection =
         records
             .left()
+            .filter(it -> !Arrays.equals(own.get(DESPITE), Wire.encode(Owner.class, it)))
             .map(it -> Inheritance.whyLeft(records, it))
             .or(() -> Comparison.objectionOf(workers, state, records.store()));
     if (objection.isPresent()) {
@@ -212,7 +216,8 @@ public final class RecordImport {
     Lineage lineage = state.lineage().withImport(term, version.revision());
     next.put(Lineage.KEY, Wire.encode(Lineage.class, lineage));
     next.put(KnownDisks.KEY, Wire.encode(KnownDisks.class, KnownDisks.NONE));
-    next.keySet().removeAll(Set.of(IMPORTING, SOURCE, RecordCheck.SUCCESSOR, Fork.SERVERS));
+    next.keySet()
+        .removeAll(Set.of(IMPORTING, SOURCE, DESPITE, RecordCheck.SUCCESSOR, Fork.SERVERS));
 
     Optional<Place> before = Place.in(next);
     Volumes volumes = Volumes.above(List.of(records.store()), environment.files().mounts());
@@ -247,6 +252,7 @@ public final class RecordImport {
             Imported.KEY,
             RecordCheck.SUCCESSOR,
             SOURCE,
+            DESPITE,
             IMPORTING);
     Set<String> all = new TreeSet<>(own.keySet());
     all.addAll(next.keySet());

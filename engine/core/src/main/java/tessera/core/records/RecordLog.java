@@ -434,14 +434,33 @@ final class RecordLog implements MetadataStore, RecordGate {
       }
     }
 
+    /** The intention comes first, since the mark may land after the move has been called off. */
     private boolean mayLeave() {
-      return leaving().stream()
-          .allMatch(it -> former.mayLeave(it, ownOwners(), () -> replaced.accept(it.store())));
+      if (leaving().isEmpty()) {
+        return true;
+      }
+      Place place = leaving().get();
+      if (!FormerStores.lists(entries, place)) {
+        placing = true;
+        byte[] listed =
+            FormerStores.encode(Stream.concat(formerPlaces().stream(), Stream.of(place)).toList());
+        RecordLog.this.write(
+            Map.of(FormerStores.KEY, listed),
+            Set.of(),
+            () -> {
+              placing = false;
+              RecordLog.this.advance();
+            });
+        return false;
+      }
+      return former.mayLeave(
+          place, RecordState.of(entries), ownOwners(), () -> replaced.accept(place.store()));
     }
 
     private List<Owner> ownOwners() {
-      Stream<Place> places = Stream.concat(ownPlace().stream(), formerPlaces().stream());
-      return Stream.concat(claimed.stream(), places.map(Place::owner)).toList();
+      return Stream.concat(
+              FormerStores.claimsIn(entries).stream(), ownPlace().map(Place::owner).stream())
+          .toList();
     }
 
     private void clearFormerStores() {
@@ -450,6 +469,7 @@ final class RecordLog implements MetadataStore, RecordGate {
       }
       former.clear(
           formerPlaces(),
+          RecordState.of(entries),
           ownOwners(),
           (place, isTaken) -> {
             // Whoever has been started from later records is not replaced by a start from these.
@@ -464,14 +484,14 @@ final class RecordLog implements MetadataStore, RecordGate {
           });
     }
 
-    /** Records the next place, or none, and lists the one that is left. */
+    /** Records the next place, or none. */
     private void record(Optional<Place> next, Runnable done) {
       Map<String, byte[]> puts = new TreeMap<>();
       next.ifPresent(it -> puts.put(Place.KEY, Wire.encode(Place.class, it)));
-      if (leaving().isPresent()) {
-        Stream<Place> left = Stream.concat(formerPlaces().stream(), leaving().stream());
+      if (entries.containsKey(FormerStores.KEY)) {
         puts.put(
-            FormerStores.KEY, FormerStores.encode(left.filter(it -> !it.isAt(records)).toList()));
+            FormerStores.KEY,
+            FormerStores.encode(formerPlaces().stream().filter(it -> !it.isAt(records)).toList()));
       }
       Set<String> deletes = new TreeSet<>(Set.of(Place.KEY, RecordCheck.SUCCESSOR));
       deletes.removeAll(puts.keySet());
@@ -535,6 +555,7 @@ final class RecordLog implements MetadataStore, RecordGate {
     private void open(Survey found) {
       boolean overrules =
           found.left().filter(it -> owner().filter(it::isBefore).isEmpty()).isPresent()
+              || place().filter(it -> FormerStores.lists(entries, it)).isPresent()
               || found.hasNewsFor(RecordState.of(entries), place());
       Optional<Owner> own = claimed.or(() -> owner().filter(_ -> !overrules));
       if (own.isEmpty() || !own.equals(found.owner())) {
@@ -550,7 +571,10 @@ final class RecordLog implements MetadataStore, RecordGate {
                             settings.cluster()));
         Optional<Map<String, byte[]>> aside = found.content().filter(_ -> overrules);
         // A deposed leader must not pass its successor, which would take it for a rival.
-        metadata.write(Map.of(), Set.of(), () -> scope.post(() -> claim(next, aside)));
+        RecordLog.this.write(
+            Map.of(FormerStores.CLAIMS, FormerStores.withClaim(entries, next)),
+            Set.of(),
+            () -> scope.post(() -> claim(next, aside)));
       } else if (mayLeave()) {
         placing = true;
         recordPlace(own.get());
