@@ -1,6 +1,7 @@
 package tessera.core.store;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,9 @@ public final class Membership {
   /** So that a drain can be repeated, as after its reply was lost. The latest last. */
   private final SequencedSet<String> givenUp = new LinkedHashSet<>();
 
+  /** Those that this leader has seen drained while they were alive. */
+  private final Set<String> left = new HashSet<>();
+
   private Set<String> present = Set.of();
   private boolean spansMachines;
   private boolean hearsAny;
@@ -91,6 +95,9 @@ public final class Membership {
     hearsAny = !staying.isEmpty() || !drained.isEmpty();
     staying.forEach(name -> absentTicks.putIfAbsent(name, 0L));
     drained.forEach(absentTicks::remove);
+    // One that returns after its drain takes its own place again, and not that of a lost one.
+    size += (int) staying.stream().filter(it -> left.remove(it) || givenUp.contains(it)).count();
+    left.addAll(drained);
     lost.removeIf(name -> present.contains(name) || drained.contains(name));
     givenUp.removeIf(name -> present.contains(name) || drained.contains(name));
     count();

@@ -109,6 +109,20 @@ class MembershipTest {
     assertThat(next.isLost("c")).isTrue();
   }
 
+  @Test
+  void workerThatReturnsDuringItsDrainTakesNoLostOnesPlace() {
+    copiesAfter(1, "a", "b", "c", "d");
+    copiesAfter(60, "a", "b");
+    membership.remove("c");
+
+    for (int restart = 0; restart < 2; restart++) {
+      copiesAfter(1, "a", "b", "c");
+      membership.update(List.of("a", "b"), List.of("c"));
+    }
+
+    assertThat(membership.copies()).isEqualTo(3);
+  }
+
   private int copiesAfter(int seconds, String... present) {
     for (int tick = 0; tick < seconds * Ticks.PER_SECOND; tick++) {
       membership.update(List.of(present), List.of());
