@@ -71,7 +71,7 @@ public final class SimulatedLocalDisk implements LocalDisk {
   public long tableHeapBytes(long heapBytes) {
     return world.tableHeapBytes == Long.MAX_VALUE
         ? LocalDisk.super.tableHeapBytes(heapBytes)
-        : world.tableHeapBytes << 2 * Math.floorMod(machine.id, 3);
+        : world.tableHeapBytes << 2 * Math.floorMod(machine.id, world.kindsOfTableLimit);
   }
 
   @Override

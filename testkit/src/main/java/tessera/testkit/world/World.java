@@ -34,6 +34,7 @@ public final class World implements AutoCloseable {
   @Nullable SimulatedTask running;
   private boolean steady;
   long tableHeapBytes = Long.MAX_VALUE;
+  int kindsOfTableLimit = 3;
 
   public World(SeededRandom random, Latencies latencies) {
     this.random = random;
@@ -118,6 +119,12 @@ public final class World implements AutoCloseable {
   /** Makes hashed tables spill once they take this much on a worker, or a few times as much. */
   public void limitTables(long bytes) {
     tableHeapBytes = bytes;
+  }
+
+  /** The same, with just this much on every worker. */
+  public void limitTablesAlike(long bytes) {
+    limitTables(bytes);
+    kindsOfTableLimit = 1;
   }
 
   /** From a task: the machine that it runs on. */

@@ -29,6 +29,8 @@ class FullHoldersTest extends CountingCluster {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void workerIsLeftOutOnlyForItsOwnDisk(int sound) {
+    // Or one would stand in for the third disk.
+    cluster.controllers().forEach(each -> each.colocateWith(cluster.workers().getFirst()));
     Submission job = submit(counting(0).withArguments(List.of("--publish=table")));
     awaitRound(job, 1);
     List<Runnable> repairs =

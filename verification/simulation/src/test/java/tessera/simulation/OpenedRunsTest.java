@@ -1,8 +1,11 @@
 package tessera.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static tessera.testkit.world.EventQueue.SECOND;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
@@ -47,7 +50,8 @@ class OpenedRunsTest {
 
   /** Returns once the job, which checks its own table, is done. */
   private Submission restartWithDamage(int holders) {
-    world.limitTables(8 << 10);
+    // A worker with more memory would not open such small pieces.
+    world.limitTablesAlike(8 << 10);
     cluster.offer("job", OpenedRunsTest::summing);
     Submission job =
         new Submission(
@@ -62,14 +66,22 @@ class OpenedRunsTest {
     return job;
   }
 
-  /** A large file ends with the last block of a run. */
+  /**
+   * Damages one key's record. It sorts early, and so lies in a full piece, which is only opened.
+   */
   private static void damageBlocks(Disk disk) {
+    byte[] record =
+        ByteBuffer.allocate(18)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .putShort((short) 0x0808)
+            .putLong(0x4E20)
+            .putLong(0x4E20)
+            .array();
     for (String file : disk.filesUnder(Cluster.STATE + "/checkpoint-files")) {
       byte[] bytes = disk.read(file).orElseThrow();
-      if (bytes.length > KEYS) {
-        for (int at = bytes.length - 8; at > bytes.length - 40; at--) {
-          bytes[at] ^= 1;
-        }
+      int at = new String(bytes, ISO_8859_1).indexOf(new String(record, ISO_8859_1));
+      if (at >= 0) {
+        bytes[at + record.length - 1] ^= 1;
         disk.put(file, bytes);
       }
     }
