@@ -48,6 +48,12 @@ final class Holdings {
     }
   }
 
+  boolean hasDataOf(long stage) {
+    return byStage.getOrDefault(stage, Map.of()).values().stream()
+        .flatMap(List::stream)
+        .anyMatch(Holding::hasData);
+  }
+
   /** Forgets what these workers held of these stages. */
   void remove(long[] stages, int[] workers) {
     BitSet gone = new BitSet();

@@ -266,9 +266,10 @@ public final class Stages {
 
   /**
    * Deletes the results of plans that were given up: those of stages that this epoch never used.
+   * Mere summaries are not worth a step.
    */
   public void dropUnused() {
-    drop(stage -> !used.containsKey(stage));
+    drop(stage -> !used.containsKey(stage) && holdings.hasDataOf(stage));
   }
 
   /** Counts a stage, and all that it reads, as used by this epoch. */
