@@ -33,6 +33,7 @@ This page is written by journal/make-index.
 - [Direct reads and writes beyond the page cache](decisions/direct-io.md)
 - [Good disks that are put back outrank older records](decisions/disks-put-back.md)
 - [Some lines are in doubt wherever they stand](decisions/doubts-below-the-first-lines.md)
+- [Random choices are drawn from ids as they came in](decisions/draws-from-ids.md)
 - [When starting from earlier ranks pays](decisions/earlier-ranks.md)
 - [The edge layout](decisions/edge-layout.md)
 - [A file system has a recorded identity, and an input is listed once](decisions/file-system-identity.md)
@@ -90,13 +91,17 @@ This page is written by journal/make-index.
 - [A graph remembers that it was normalized](decisions/normalized-graphs.md)
 - [Object stores as teams run them](decisions/object-stores.md)
 - [A controller that comes back with an old or empty disk](decisions/old-disks.md)
+- [Files of changes add up only if they are plainly one batch](decisions/one-batch.md)
+- [One count of copies, for all that cannot be computed again](decisions/one-count-of-copies.md)
 - [Three machines cannot both go on without one and survive the other two](decisions/one-dead-machine-of-three.md)
+- [One dialect for an input](decisions/one-dialect-for-an-input.md)
 - [The cases share one harness](decisions/one-harness-for-cases.md)
 - [One way to read input, and files for what does not fit](decisions/one-input-mechanism.md)
 - [A column means the same in every file of an input](decisions/one-meaning-for-a-column.md)
 - [An epoch starts from one record](decisions/one-record-for-an-epoch.md)
 - [One store for saved files](decisions/one-store.md)
 - [One function decides safety, and silence never lowers the copies](decisions/one-verdict.md)
+- [One order among the states of the records](decisions/order-of-records.md)
 - [The output as tasks](decisions/output-as-tasks.md)
 - [Publishing that a deposed leader cannot disturb](decisions/output-commit.md)
 - [Cheaper output](decisions/output-format.md)
@@ -228,6 +233,7 @@ This page is written by journal/make-index.
 
 - [What Tessera promises (commit 13fc7636)](checks/13fc7636-promises.md)
 - [The independent check of 13fc7636](checks/13fc7636.md)
+- [The checks of 20e4c8be, and of its fixes](checks/20e4c8be.md)
 - [Independent checks of 25a9d41d, and of the fixes up to 3c2b606e](checks/25a9d41d.md)
 - [The whole check, on 2a0c09c0](checks/2a0c09c0.md)
 - [The independent check of 33b22c0c](checks/33b22c0c-promises.md)
@@ -286,12 +292,14 @@ This page is written by journal/make-index.
 - [`--attach` dropped `--store`](bugs/clients/attach-drops-the-store.md)
 - [`--attach` missed a changed column of the source graph](bugs/clients/attach-misses-changed-column-of-source-graph.md)
 - [`--attach` missed changed scores and tables](bugs/clients/attach-misses-changed-scores.md)
+- [--attach refused a serving job that had been restored](bugs/clients/attach-refuses-a-restored-serving-job.md)
 - [`--attach` refused another spelling of the job's store](bugs/clients/attach-refuses-another-spelling-of-the-store.md)
 - [`--attach` ran a forgotten job again](bugs/clients/attach-reruns-forgotten-failed-job.md)
 - [`--attach` succeeded for a lost graph](bugs/clients/attach-succeeds-for-a-lost-graph.md)
 - [`--attach` succeeded although the table was lost](bugs/clients/attach-succeeds-for-lost-table.md)
 - [A backup turned to a later job of the same name](bugs/clients/backup-switches-to-later-job-of-the-name.md)
 - [A job that was cancelled during its admission could still run](bugs/clients/cancel-during-admission-is-forgotten.md)
+- [A Polars frame with categories raised an Arrow error](bugs/clients/categories-of-polars-cannot-be-staged.md)
 - [The client's single jar lacked SLF4J](bugs/clients/client-jar-lacks-slf4j.md)
 - [`cluster up` failed if a state directory was a symbolic link](bugs/clients/cluster-up-fails-for-linked-state-directory.md)
 - [Ordinary columns, and the result of top, were refused](bugs/clients/columns-and-top-are-refused.md)
@@ -315,6 +323,7 @@ This page is written by journal/make-index.
 - [Without a locale, the Java client refused a path beyond ASCII for checkpoints](bugs/clients/java-checkpoints-beyond-ascii-need-a-locale.md)
 - [After a cluster was erased, a running client read another table](bugs/clients/java-client-reads-other-table-after-restore.md)
 - [Single lookups outlasted the client's time limit](bugs/clients/java-lookups-outlast-their-timeout.md)
+- [A read waited with the update that shared its batch](bugs/clients/java-read-waits-with-the-update-that-shares-its-batch.md)
 - [Without a locale, the Java client garbles the directory of a relative path](bugs/clients/java-relative-checkpoints-go-astray-without-locale.md)
 - [Different ids and keys were taken for one in the Java client](bugs/clients/java-update-ids-collide-on-surrogates.md)
 - [A version that a rollback made live was deleted under its readers](bugs/clients/job-loses-the-version-that-a-rollback-made-live.md)
@@ -332,12 +341,15 @@ This page is written by journal/make-index.
 - [Python never got a `top` that took over 15 s](bugs/clients/python-gives-up-long-top.md)
 - [Jobs missed a store that the cluster was given later](bugs/clients/python-jobs-miss-the-clusters-store.md)
 - [A run that Python reported as refused started later](bugs/clients/python-refused-run-starts-later.md)
+- [Python could not read a few rows of a table with one large row](bugs/clients/python-refuses-a-few-rows-of-a-table-with-one-large-row.md)
 - [Python could repeat an update in a later job of the name](bugs/clients/python-repeats-update-by-name.md)
+- [Python saved sets of seeds under each other's columns](bugs/clients/python-saves-sets-of-seeds-under-each-others-columns.md)
 - [Reads from Python cost a failed job its checkpoint](bugs/clients/reads-push-failed-jobs-out-of-the-history.md)
 - [A refused job ran all the same](bugs/clients/refused-job-runs-all-the-same.md)
 - [A copy of a refused request could start the job under the next leader](bugs/clients/refused-request-starts-job-under-next-leader.md)
 - [A refused `--rerun` cancelled the running job](bugs/clients/refused-rerun-cancels-running-job.md)
 - [A repeated request could reach a later job of the same name](bugs/clients/repeated-request-reaches-later-job.md)
+- [A slow request was run again and again](bugs/clients/request-that-is-sent-again-is-run-again.md)
 - [`--rerun` was refused for a failed import](bugs/clients/rerun-is-refused-for-a-failed-import.md)
 - [A `--rerun` that was refused for its output or store cancelled the running job](bugs/clients/rerun-refused-for-its-output-cancels-running-job.md)
 - [`--attach --rerun` resumed a commit that was given up](bugs/clients/rerun-resumes-a-commit-that-was-given-up.md)
@@ -351,6 +363,7 @@ This page is written by journal/make-index.
 - [A resumed job replaced a newer column](bugs/clients/resumed-job-replaces-a-newer-column.md)
 - [A retry with `--attach` replaced a newer column](bugs/clients/retry-of-failed-job-replaces-newer-column.md)
 - [`GET /v1/tables/NAME/rows` ignored the name](bugs/clients/rows-ignore-the-tables-name.md)
+- [A running Python client never learnt of five controllers](bugs/clients/running-python-client-never-learns-of-five-controllers.md)
 - [Decimal weights were taken for ids](bugs/clients/series-of-decimal-weights-is-taken-for-ids.md)
 - [A series of ids removed other pages](bugs/clients/series-of-ids-removes-other-pages.md)
 - [A serving job lost the version that a rollback made live](bugs/clients/serving-job-loses-the-version-that-a-rollback-made-live.md)
@@ -405,6 +418,7 @@ This page is written by journal/make-index.
 - [On Kubernetes, every start of a controller counted as a new disk](bugs/controller-disks/kubernetes-fs-group-makes-a-new-disk.md)
 - [Jobs with large jars were refused while a controller was down](bugs/controller-disks/large-jars-fill-metadata-while-a-controller-is-down.md)
 - [With much metadata and a slow network, no leader was ever established](bugs/controller-disks/large-metadata-never-elects.md)
+- [Nobody could lead once an outside ZooKeeper's listing passed 1 MiB](bugs/controller-disks/long-listing-of-an-outside-zookeeper-stops-every-leader.md)
 - [A new job's jar waited behind those of other jobs](bugs/controller-disks/new-jar-waits-behind-old-ones.md)
 - [A new leader waited for a drained worker that had stopped](bugs/controller-disks/new-leader-waits-for-drained-worker.md)
 - [One new worker answered for every witness that had its host and state path](bugs/controller-disks/one-new-worker-answers-for-many.md)
@@ -460,14 +474,19 @@ This page is written by journal/make-index.
 - [A disk that failed under a live worker was never repaired](bugs/copies/dead-disk-is-never-repaired.md)
 - [A drain gave up a version that had two good copies](bugs/copies/drain-gives-up-a-version-with-two-good-copies.md)
 - [A drain moved a table onto workers that had been released](bugs/copies/drain-moves-a-table-onto-workers-that-have-left.md)
+- [The drain of a lost worker trusted empty disks](bugs/copies/drain-of-a-stopped-worker-trusts-empty-disks.md)
+- [The drain of one lost worker gave up another's copy](bugs/copies/drain-of-one-lost-worker-gives-up-anothers-copy.md)
 - [A drain took a published table from three copies to one](bugs/copies/drain-takes-table-down-to-one-copy.md)
 - [A drain that timed out said that the cluster did not answer](bugs/copies/drain-that-times-out-blames-the-cluster.md)
 - [A drain waited for a version that workers and store had both lost](bugs/copies/drain-waits-for-a-version-that-the-store-lost.md)
+- [A drain waited for the end of a batch job that had spilled](bugs/copies/drain-waits-for-the-end-of-a-spilled-job.md)
 - [A lost and dropped graph held up every drain](bugs/copies/dropped-lost-graph-blocks-every-drain.md)
 - [An emptied store never got a table of 0.2.0 again](bugs/copies/emptied-store-never-gets-an-upgraded-table-again.md)
 - [A failed job could not be backed up after its controllers had lost its jar](bugs/copies/failed-job-cannot-be-backed-up-after-disk-loss.md)
 - [A failing holder made the other workers look cut off](bugs/copies/failing-holder-makes-others-look-cut-off.md)
+- [A fourth lost worker was forgotten](bugs/copies/fourth-lost-worker-is-forgotten-so-updates-get-two-copies.md)
 - [After any recovery, a frontier's queries waited for disks](bugs/copies/frontier-queries-waited-after-every-recovery.md)
+- [One full or hung disk of three stopped updates](bugs/copies/full-disk-of-one-of-three-workers-stops-updates.md)
 - [With every disk full, a job that could not load took too long to say so](bugs/copies/full-disks-are-reported-too-late.md)
 - [A job whose result found no room waited for half an hour or more](bugs/copies/full-disks-hold-a-result-for-half-an-hour.md)
 - [A rollback gave up a graph whose workers were being drained](bugs/copies/graph-rollback-gives-up-a-graph-that-is-being-drained.md)
@@ -492,11 +511,14 @@ This page is written by journal/make-index.
 - [On three workers, reads wait for one full disk](bugs/copies/reads-wait-for-a-third-disk.md)
 - [A job stayed stuck although a hung disk had recovered](bugs/copies/recovered-disk-does-not-unblock-service.md)
 - [A repair took a file from the only worker that stayed](bugs/copies/repair-takes-a-file-from-the-worker-that-stays.md)
+- [A repair traded a table's three copies for two](bugs/copies/repair-trades-a-tables-three-copies-for-two.md)
 - [Resets of the leader's connections made a repair leave two copies](bugs/copies/resets-make-repair-drop-a-copy.md)
 - [A restore was confirmed on workers that had been released](bugs/copies/restore-is-confirmed-onto-workers-that-have-left.md)
 - [A restore never gave up on an unreadable disk](bugs/copies/restore-never-gives-up-on-an-unreadable-disk.md)
 - [A restore never gave up while one disk hung](bugs/copies/restore-never-gives-up-on-hung-disk.md)
 - [A restored job was recorded after its holders had left](bugs/copies/restored-job-is-recorded-after-its-holders-have-left.md)
+- [A worker that returned during its drain took a lost one's place](bugs/copies/returning-drained-worker-takes-a-lost-ones-place.md)
+- [A worker that returned took a table from three copies to two](bugs/copies/returning-worker-takes-a-table-from-three-copies-to-two.md)
 - [A job called its input saved before its store had it](bugs/copies/saved-input-is-announced-before-the-store-has-it.md)
 - [Checkpoints were saved on top of a file that was gone](bugs/copies/saves-on-top-of-lost-file.md)
 - [Silent workers stranded a job whose store was sound](bugs/copies/silent-workers-strand-a-job-with-a-sound-store.md)
@@ -505,12 +527,15 @@ This page is written by journal/make-index.
 - [A checkpoint was not repaired while its job reloaded](bugs/copies/slow-recoveries-leave-checkpoint-unrepaired.md)
 - [A worker that was crowded out of a slow link passed for cut off](bugs/copies/slower-link-leaves-two-copies.md)
 - [A starting worker with the only copy exited with 0](bugs/copies/starting-worker-with-the-only-copy-exits-with-0.md)
+- [A store that was too small stopped an earlier job for good](bugs/copies/store-that-is-too-small-stops-an-earlier-job-for-good.md)
+- [A table was published on two disks, and updates rested on a silent one](bugs/copies/table-is-published-on-two-disks.md)
 - [Updates and tables were confirmed on leavers alone](bugs/copies/table-is-published-onto-leavers-alone.md)
 - [One machine's fault ended a job](bugs/copies/two-full-disks-fail-job.md)
 - [Two hung disks stopped a serving job](bugs/copies/two-hung-disks-stop-service.md)
 - [Two kinds of copy passed for the original](bugs/copies/two-kinds-of-copy-pass-for-the-original.md)
 - [An update on top of a file under repair was lost with two disks](bugs/copies/update-on-a-file-under-repair-is-lost-with-two-disks.md)
 - [Updates were acknowledged on top of a file that had just been deleted](bugs/copies/update-on-top-of-just-deleted-file-is-lost.md)
+- [Workers deleted the checkpoint that the store's records named](bugs/copies/workers-delete-the-checkpoint-that-the-stores-records-name.md)
 - [Workers exited with 0 after a read had shown what the store lacked](bugs/copies/workers-exit-with-0-after-a-read-shows-what-the-store-lacks.md)
 - [Workers exited with 0 just as their table was published](bugs/copies/workers-exit-with-0-as-their-table-is-published.md)
 - [Workers with notice left at once with the only copies](bugs/copies/workers-with-notice-leave-at-once-with-the-only-copies.md)
@@ -555,6 +580,7 @@ This page is written by journal/make-index.
 - [While a job published, all of its workers were said to hold up the barrier](bugs/dashboard/all-workers-hold-up-the-barrier.md)
 - [Workers that ran another job were called idle](bugs/dashboard/busy-workers-are-called-idle.md)
 - [Every user of a controller's machine could see its dashboard](bugs/dashboard/every-local-user-sees-the-dashboard.md)
+- [No alert fired while the leader served nothing](bugs/dashboard/no-alert-fires-while-the-leader-is-halted.md)
 - [A standby without a leader sent its reader to the dead leader](bugs/dashboard/page-links-to-dead-controllers.md)
 - [An open page went over to another cluster that took its port](bugs/dashboard/page-shows-another-cluster.md)
 - [A job in its first load was said to recover from its last checkpoint](bugs/dashboard/recovery-from-a-checkpoint-that-does-not-exist.md)
@@ -564,6 +590,7 @@ This page is written by journal/make-index.
 
 ## Bugs: [The frontier](bugs/frontier/README.md)
 
+- [Calls for any crawl starved half of the hosts](bugs/frontier/any-crawl-calls-starve-half-of-the-hosts.md)
 - [Any user of a controller's machine could read or delete a frontier](bugs/frontier/any-local-user-can-delete-queues.md)
 - [A busy machine still cancelled a slow crawler's call](bugs/frontier/busy-machine-cancels-slow-crawlers-call.md)
 - [A gateway that was cut off deleted later URLs](bugs/frontier/cut-off-gateway-deletes-later-urls.md)
@@ -573,19 +600,24 @@ This page is written by journal/make-index.
 - [One answer had more than `max_urls_per_queue`](bugs/frontier/frontier-answer-exceeds-max-urls-per-queue.md)
 - [One bad URL ended a stream](bugs/frontier/frontier-bad-url-ends-the-stream.md)
 - [A late checkpoint broke a queue's delay](bugs/frontier/frontier-delay-broken-by-late-checkpoint.md)
+- [A frontier's export was not saved in the store](bugs/frontier/frontier-export-is-not-saved-in-the-store.md)
 - [One crawler's filters stopped the frontier for all others](bugs/frontier/frontier-filter-stalls-all-crawlers.md)
 - [A lease could end while its extension waited](bugs/frontier/frontier-lease-ends-while-extension-waits.md)
 - [A lease ran out while its URL waited in the gateway](bugs/frontier/frontier-lease-runs-out-inside-gateway.md)
 - [A repeated completion undid a later one](bugs/frontier/frontier-repeat-undoes-later-completion.md)
 - [A repeat with its metadata in another order was taken as new](bugs/frontier/frontier-repeat-with-reordered-metadata.md)
+- [A frontier of many partitions served the same queues again](bugs/frontier/frontier-serves-the-same-queues-again.md)
 - [Two frontiers with one submission number had one gateway](bugs/frontier/frontiers-with-one-submission-share-a-gateway.md)
 - [A full frontier stopped serving](bugs/frontier/full-frontier-stops-serving.md)
 - [A gateway never took up a renewed certificate](bugs/frontier/gateway-keeps-an-old-certificate.md)
 - [A gateway that was cut off did not learn that its crawler had left](bugs/frontier/gateway-misses-that-crawler-left.md)
 - [A frontier setting that was given up could displace a later one](bugs/frontier/given-up-setting-displaces-a-later-one.md)
+- [Leases ran a frontier out of memory](bugs/frontier/leases-run-a-frontier-out-of-memory.md)
+- [Long URLs of one host failed an ordered frontier](bugs/frontier/long-urls-of-one-host-fail-an-ordered-frontier.md)
 - [NaN was the greatest rank in the frontier](bugs/frontier/nan-is-the-greatest-rank.md)
 - [One odd link gave a host a second queue](bugs/frontier/odd-link-splits-frontier-host.md)
 - [A very old repeat postpones or finishes a URL](bugs/frontier/old-repeat-postpones-or-finishes-a-url.md)
+- [A paused gateway handed out URLs whose leases had ended](bugs/frontier/paused-gateway-hands-out-urls-whose-leases-have-ended.md)
 - [A short stall cancelled the call of a crawler that was still reading](bugs/frontier/recovery-cancels-slow-crawlers-call.md)
 - [A repeated delete of an old queue deleted another](bugs/frontier/repeated-delete-of-an-old-queue-deletes-another.md)
 - [A second frontier took the first one's port](bugs/frontier/second-frontier-takes-the-port.md)
@@ -596,6 +628,21 @@ This page is written by journal/make-index.
 - [A crawler that answered no ping ran its gateway out of heap](bugs/frontier/unanswered-pings-exhaust-gateway.md)
 - [One unread answer kept other crawlers from its queues](bugs/frontier/unread-answer-stalls-other-crawlers.md)
 - [An upgrade let blocked hosts be crawled](bugs/frontier/upgrade-lets-blocked-hosts-be-crawled.md)
+- [An upgrade ran a frontier out of memory](bugs/frontier/upgrade-runs-a-frontier-out-of-memory.md)
+
+## Bugs: [Kept graphs and their columns](bugs/graphs/README.md)
+
+- [`--attach` kept a graph of hosts whose condition's column had changed](bugs/graphs/attach-keeps-hosts-of-an-old-where-column.md)
+- [`dedup` joined vectors just below the similarity](bugs/graphs/dedup-joins-vectors-below-the-similarity.md)
+- [`graph load` dropped a page's two records](bugs/graphs/graph-load-drops-an-id-with-two-records.md)
+- [A kept graph of hosts missed other spellings of a host](bugs/graphs/graph-of-hosts-misses-other-spellings.md)
+- [`--into` saved a column under a name that formulas reserve](bugs/graphs/into-saves-a-column-under-a-built-in-name.md)
+- [`leiden`, `walks` and formulas depended on pages that were gone](bugs/graphs/leiden-and-walks-depend-on-pages-that-are-gone.md)
+- [Listing a graph with many columns stopped the leader](bugs/graphs/listing-a-graph-with-many-columns-stops-the-leader.md)
+- [`inlinks --publish` failed at its end for one long row](bugs/graphs/long-sources-fail-inlinks-at-its-end.md)
+- [An output was refused for an id that `--where` left out](bugs/graphs/output-is-refused-for-an-id-that-where-leaves-out.md)
+- [A kept part of a graph held on to pages that nothing linked to](bugs/graphs/part-of-a-graph-keeps-pages-that-nothing-links-to.md)
+- [`--where` on columns and formulas differed on NaN](bugs/graphs/where-and-formulas-differ-on-nan.md)
 
 ## Bugs: [Input](bugs/input/README.md)
 
@@ -603,6 +650,7 @@ This page is written by journal/make-index.
 - [Anchors kept white space beyond ASCII](bugs/input/anchor-keeps-white-space-beyond-ascii.md)
 - [Anchor text became part of an id](bugs/input/anchor-text-becomes-part-of-the-id.md)
 - [`--attach` guessed which arguments are relative paths](bugs/input/attach-depends-on-files-in-working-directory.md)
+- [A bad line at the top of a part made all its lines bad](bugs/input/bad-line-at-the-top-of-a-part-makes-all-its-lines-bad.md)
 - [A bad record was taken for a missing file, and a wrong path for an outage](bugs/input/bad-record-is-taken-for-a-missing-file.md)
 - [Bars in titles hid the separator](bugs/input/bars-in-titles-hide-the-separator.md)
 - [A bracket in an input's path made the check for mounts quadratic](bugs/input/brackets-and-empty-directories-stall-load.md)
@@ -610,6 +658,7 @@ This page is written by journal/make-index.
 - [`--by host` on a saved graph counted tables for every page](bugs/input/by-host-of-saved-graph-is-refused.md)
 - [A byte-order mark within a file became part of an id](bugs/input/byte-order-mark-within-a-file.md)
 - [Files that only seemed empty were taken for no data](bugs/input/changes-cut-to-no-bytes-are-ignored.md)
+- [Changes named data and a date added up](bugs/input/changes-named-data-and-a-date-add-up.md)
 - [`--changes-since` took a new Delta table for the old one](bugs/input/changes-since-misses-that-delta-table-was-made-anew.md)
 - [`--changes-since` missed that an Iceberg table was replaced](bugs/input/changes-since-misses-that-iceberg-table-was-replaced.md)
 - [`--changes-since` refused an overwrite that only adds](bugs/input/changes-since-refuses-overwrite-that-only-adds.md)
@@ -626,9 +675,12 @@ This page is written by journal/make-index.
 - [A condition on a new field of the links dropped the pages of older files](bugs/input/condition-on-links-drops-pages-of-older-files.md)
 - [Damaged zstd and Parquet were read, although Hadoop's checksums showed the damage](bugs/input/crc-file-is-ignored-for-zstd.md)
 - [`--removed` and `--seeds` were read without the options for CSV](bugs/input/csv-options-skip-removed-and-seeds.md)
+- [A damaged page header made the reader go on into the next column](bugs/input/damaged-page-header-reads-on-into-the-next-column.md)
+- [A date that was cast to `VARCHAR` got a time of day](bugs/input/date-cast-to-varchar-gets-a-time-of-day.md)
 - [A date with a zone or a weekday was ordered as prose](bugs/input/date-with-a-zone-or-weekday-is-ordered-as-prose.md)
 - [Days of changes added up if their names did not end in the date](bugs/input/dated-changes-add-up.md)
 - [A day that was a table lacked its directory's column](bugs/input/day-that-is-a-table-lacks-its-directorys-column.md)
+- [Days after the word `shard` added up](bugs/input/days-after-the-word-shard-add-up.md)
 - [Days of changes added up if one was a table](bugs/input/days-that-are-tables-add-up.md)
 - [Days that pandas partitions added up](bugs/input/days-that-pandas-partitions-add-up.md)
 - [Days under an unknown month applied backwards](bugs/input/days-under-an-unknown-month-apply-backwards.md)
@@ -655,7 +707,9 @@ This page is written by journal/make-index.
 - [A file whose name is not UTF-8 was skipped](bugs/input/file-with-non-utf8-name-is-skipped.md)
 - [One file counted twice if one of its two stores rounded times](bugs/input/file-with-rounded-time-counts-twice.md)
 - [`*/logs/` also read files named `logs`](bugs/input/final-slash-after-glob-reads-files.md)
+- [The first dimension became part of the id](bugs/input/first-dimension-becomes-part-of-the-id.md)
 - [A first redirect of two plain words reversed all the others](bugs/input/first-redirect-of-two-plain-words-reverses-all.md)
+- [A first seed with two commas was taken for a set](bugs/input/first-seed-with-two-commas-is-taken-for-a-set.md)
 - [Float ids missed a graph with text ids](bugs/input/float-ids-miss-a-graph-with-text-ids.md)
 - [Globs read other files than they named](bugs/input/glob-matches-other-files.md)
 - [A glob with a final slash also read plain files](bugs/input/glob-with-final-slash-reads-files.md)
@@ -664,15 +718,19 @@ This page is written by journal/make-index.
 - [A graph of hosts took changes of pages](bugs/input/graph-of-hosts-takes-pages.md)
 - [Files named `*.tsv.gzip` were split at spaces](bugs/input/gzip-suffix-is-not-understood.md)
 - [Lines that start with # vanished from CSV and sets of seeds](bugs/input/hash-ids-vanish-from-csv-and-sets-of-seeds.md)
+- [A header with years became a link](bugs/input/header-with-years-becomes-a-link.md)
 - [A hidden file made a list of vertices pass for edges](bugs/input/hidden-file-spoils-common-crawl-layout.md)
 - [The JSON number `1e9999999999` ended a job with a stack trace](bugs/input/huge-json-exponent-ends-the-job.md)
 - [Iceberg's position deletes were ignored under a path beyond ASCII](bugs/input/iceberg-deletes-are-ignored-under-a-path-beyond-ascii.md)
 - [An Iceberg table's directory was read at a version that its files spoke against](bugs/input/iceberg-directory-is-read-at-a-stale-version.md)
 - [Data was read again for each file of equality deletes](bugs/input/iceberg-rereads-data-for-each-equality-delete.md)
+- [The ids of vectors became a dimension](bugs/input/ids-of-vectors-become-a-dimension.md)
+- [Ids that were rounded to floats joined pages](bugs/input/ids-rounded-to-floats-join-pages.md)
 - [Import dropped links for weights that no job used](bugs/input/import-drops-links-for-unused-weights.md)
 - [An index named `urls` was taken for values](bugs/input/index-named-urls-is-taken-for-values.md)
 - [`--internal-weight` refused a negative column that it does not use](bugs/input/internal-weight-refuses-an-unused-column.md)
 - [IS NOT NULL no longer dropped null links](bugs/input/is-not-null-no-longer-drops-null-links.md)
+- [A joined output gave one page another's value](bugs/input/joined-output-gives-one-page-anothers-value.md)
 - [Parquet files that were joined were read in part](bugs/input/joined-parquet-files-are-read-in-part.md)
 - [A field of the links that first showed after line 100 failed `--where`](bugs/input/json-field-of-links-after-line-100-is-a-bad-record.md)
 - [A field of the links that first showed after line 100 failed `--columns` and `--skip-if`](bugs/input/json-link-member-after-line-100-is-bad.md)
@@ -685,10 +743,16 @@ This page is written by journal/make-index.
 - [Times that sort rightly were refused](bugs/input/latest-by-refuses-times-that-sort-rightly.md)
 - [`--latest-by` took quadratic time](bugs/input/latest-by-takes-quadratic-time.md)
 - [Different binary values compared as equal](bugs/input/latest-by-ties-different-binary-versions.md)
+- [Links between UUIDs were refused on some nights](bugs/input/links-of-uuids-are-refused-on-some-nights.md)
 - [A list of numeric names was read as edges](bugs/input/list-of-numeric-names-is-read-as-edges.md)
+- [A list that was written as a string became one page](bugs/input/list-written-as-a-string-becomes-one-page.md)
+- [Lists in a crawl became pages](bugs/input/lists-in-a-crawl-become-pages.md)
 - [The event `loaded` counted no bad records if ids were numbers](bugs/input/loaded-event-counts-no-bad-records.md)
 - [A lone column named invalid was taken for ids](bugs/input/lone-column-named-weight-or-invalid-is-taken-for-ids.md)
 - [The look for Hadoop's checksums failed jobs whose input had none](bugs/input/long-file-name-fails-on-crc.md)
+- [Long ids of vectors became a dimension](bugs/input/long-ids-of-vectors-become-a-dimension.md)
+- [Long vectors in brackets were refused](bugs/input/long-vectors-in-brackets-are-refused.md)
+- [The marks of exports became pages](bugs/input/marks-of-exports-become-pages.md)
 - [A mistyped glob over many empty directories timed out](bugs/input/mistyped-glob-over-empty-directories-times-out.md)
 - [Quotes were misread in files named like parts](bugs/input/name-of-a-part-misleads-about-quotes.md)
 - [NaN in CSV was the latest record](bugs/input/nan-of-csv-is-the-latest.md)
@@ -696,11 +760,15 @@ This page is written by journal/make-index.
 - [The nightly example failed on one `mailto:` link](bugs/input/nightly-example-fails-on-mailto.md)
 - [With changes and `--normalize`, a removed page stayed](bugs/input/normalize-keeps-a-removed-page-of-a-raw-graph.md)
 - [Normalizing a list removed another page](bugs/input/normalize-on-a-raw-graph-removes-another-page.md)
+- [A note after a tab made one page of a link](bugs/input/note-after-a-tab-makes-one-page-of-a-link.md)
 - [A .npy file of no bytes was skipped](bugs/input/npy-cut-to-no-bytes-is-skipped.md)
 - [Null was true in formulas](bugs/input/null-is-true-in-formulas.md)
+- [The nulls of other exports become pages](bugs/input/nulls-of-other-exports-become-pages.md)
 - [A number was compared with a date as text](bugs/input/number-is-compared-with-a-date-as-text.md)
 - [Without `--header`, `kmeans` read the header `1,2,3` as a vector](bugs/input/numbered-header-from-1-is-a-vector.md)
 - [The numbered parts of a day replaced each other](bugs/input/numbered-parts-of-a-day-replace-each-other.md)
+- [One broken href refused a shuffled crawl](bugs/input/one-broken-href-refuses-a-shuffled-crawl.md)
+- [One control byte in a source split all rows at it](bugs/input/one-control-byte-in-a-source-splits-all-rows-at-it.md)
 - [One damaged bit in a Parquet schema, or in Hadoop's snappy, gave another graph](bugs/input/one-damaged-bit-gives-another-graph.md)
 - [One odd id stopped a removal](bugs/input/one-odd-id-stops-a-removal.md)
 - [An ORC page without links failed the job](bugs/input/orc-page-without-links-fails-the-job.md)
@@ -709,16 +777,21 @@ This page is written by journal/make-index.
 - [Another column of dates split a day of changes](bugs/input/other-date-column-splits-a-day-of-changes.md)
 - [An outage of the job's store failed a restore that had copied everything](bugs/input/outage-of-input-store-fails-restore.md)
 - [An outer directory made an older day win](bugs/input/outer-directory-makes-an-older-day-win.md)
+- [A job's own output with a space in an id was refused as seeds](bugs/input/own-output-with-a-space-in-an-id-is-refused-as-seeds.md)
 - [A `--start` file with spaces beside its tabs was ignored](bugs/input/padded-start-file-is-ignored.md)
+- [A page without links at the top of a part changed the part's separator](bugs/input/page-without-links-at-the-top-of-a-part-changes-its-separator.md)
 - [A Parquet file that was cut to `PAR1` was read as text](bugs/input/parquet-cut-to-its-magic-is-read-as-text.md)
 - [Parquet decimals lost digits when read as text](bugs/input/parquet-decimals-lose-digits-as-text.md)
 - [Damage to a Parquet footer dropped rows](bugs/input/parquet-footer-damage-drops-rows.md)
 - [Sound Parquet with the codec LZ4 was refused as damaged](bugs/input/parquet-lz4-large-page-is-called-damaged.md)
 - [Ids that pandas saved as a range were lost](bugs/input/parquet-of-pandas-loses-ids-that-are-a-range.md)
 - [Parquet with bare LZ4 blocks was called damaged](bugs/input/parquet-plain-lz4-is-called-damaged.md)
+- [A part with a swapped header was read backwards](bugs/input/part-with-a-swapped-header-is-read-backwards.md)
+- [A part without the header lost its first link](bugs/input/part-without-the-header-loses-its-first-link.md)
 - [A partition named true failed a condition](bugs/input/partition-named-true-fails-a-condition.md)
 - [The parts of one day of changes replaced each other](bugs/input/parts-of-one-day-replace-each-other.md)
 - [Positions chose other members in each part of JSON](bugs/input/positions-differ-between-parts-of-json.md)
+- [Positions in a frame of redirects counted its index](bugs/input/positions-of-redirects-count-a-frames-index.md)
 - [After an emoji, `**` was a product](bugs/input/power-after-an-emoji-is-a-product.md)
 - [Quoted fields of TSV lost links](bugs/input/quoted-fields-of-tsv-lose-links.md)
 - [Quoted ids in lists missed their pages](bugs/input/quoted-ids-in-lists-miss-their-pages.md)
@@ -743,6 +816,7 @@ This page is written by journal/make-index.
 - [A file with its columns in another order had its links reversed](bugs/input/reordered-header-reverses-links.md)
 - [A long list of repeated absent seeds took quadratic time](bugs/input/repeated-absent-seeds-take-quadratic-time.md)
 - [A Slurm job that was requeued failed as bad input](bugs/input/requeued-slurm-job-fails-as-bad-input.md)
+- [A retry refused sound seeds for the sets that the old file had](bugs/input/retry-refuses-sound-seeds-for-the-sets-of-the-old-file.md)
 - [Named row numbers of pandas displaced the columns](bugs/input/row-numbers-of-pandas-displace-the-columns.md)
 - [Row numbers without a header were read as sources, or as a dimension](bugs/input/row-numbers-without-a-header.md)
 - [A load gave one saved graph's names another's links](bugs/input/saved-graph-replaced-during-load-mixes-graphs.md)
@@ -760,6 +834,8 @@ This page is written by journal/make-index.
 - [Tables of one day are refused as changes](bugs/input/tables-of-one-day-are-refused-as-changes.md)
 - [A test of a null list kept the record](bugs/input/test-of-a-null-list-keeps-the-record.md)
 - [Text that mentioned a month could not be compared with a date](bugs/input/text-with-a-month-cannot-be-tested-for-equality.md)
+- [Times named from and to are read as the link](bugs/input/times-named-from-and-to-are-read-as-the-link.md)
+- [Times named start and end were read as the link](bugs/input/times-named-start-and-end-are-read-as-the-link.md)
 - [Tab-separated files were split at spaces](bugs/input/tsv-empty-field-shifts-columns.md)
 - [TSV output was not read back as it was written](bugs/input/tsv-output-loses-lines-when-read-back.md)
 - [Spark's tuples kept their brackets](bugs/input/tuples-of-spark-keep-their-brackets.md)
@@ -769,6 +845,7 @@ This page is written by journal/make-index.
 - [An unusual header became a link](bugs/input/unusual-header-becomes-a-link.md)
 - [`S3://bucket/x` named a local directory](bugs/input/upper-case-scheme-names-a-directory.md)
 - [UTF-16 that began beyond Latin-1 was read as garbage](bugs/input/utf16-beyond-latin1-is-read-as-garbage.md)
+- [Vectors with numbers in their ids were refused](bugs/input/vectors-with-numbers-in-their-ids-are-refused.md)
 - [A list of vertices was misread](bugs/input/vertex-list-is-misread.md)
 - [WAT pages in angle brackets, and long `data:` links](bugs/input/wat-page-in-angle-brackets.md)
 - [A WAT response without links failed the job](bugs/input/wat-response-without-links-fails-the-job.md)
@@ -777,11 +854,13 @@ This page is written by journal/make-index.
 - [Two numbers of JSON or CSV were compared as text](bugs/input/where-compares-json-numbers-as-text.md)
 - [`--where` ordered times that it could not read by their characters](bugs/input/where-compares-unclear-times-as-text.md)
 - [A 32-bit 0.7 failed `>= 0.7`](bugs/input/where-misses-equal-float32.md)
+- [--where on a Delta or Iceberg table dropped pages that should stay](bugs/input/where-on-a-lake-table-drops-pages-that-should-stay.md)
 - [A condition on links dropped the pages of a file without links](bugs/input/where-on-links-drops-json-pages.md)
 - [A condition skipped files of removed pages and redirects](bugs/input/where-skips-files-of-removed-and-redirects.md)
 - [A condition on links was tried on each page's first link alone](bugs/input/where-tests-only-first-json-link.md)
 - [Each branch of a `CASE` doubled the time to check it](bugs/input/where-with-long-case-never-ends.md)
 - [A whole float of JSON was another page](bugs/input/whole-float-of-json-is-another-page.md)
+- [Whole numbers with an exponent were refused as ids](bugs/input/whole-numbers-with-an-exponent-are-refused-as-ids.md)
 - [A widened column kept its old type in old files](bugs/input/widened-float-is-compared-as-a-float.md)
 - [The name Nan differed from itself](bugs/input/words-like-nan-in-text-columns-compare-as-numbers.md)
 - [A zeroed compressed file was taken for empty, or for one bad record](bugs/input/zeroed-compressed-file-is-skipped.md)
@@ -829,34 +908,45 @@ This page is written by journal/make-index.
 
 - [Among three jobs, loans of memory formed a circle, and a lender failed](bugs/memory/circle-of-loans-fails-a-lender.md)
 - [The driver could not list the promised number of files](bugs/memory/driver-cannot-list-the-promised-number-of-files.md)
+- [A full frontier stayed full after everything was deleted](bugs/memory/full-frontier-stays-full-after-everything-is-deleted.md)
 - [A job was killed for its garbage](bugs/memory/garbage-counts-as-memory-in-use.md)
 - [A job was killed for garbage that outran a collection](bugs/memory/garbage-of-two-threads-kills-job.md)
 - [A huge vertex failed `cdlp` and `lcc` with "integer overflow"](bugs/memory/huge-vertex-overflows-an-integer.md)
 - [A job that kept more than an equal share failed for another's garbage](bugs/memory/job-that-fits-fails-for-a-neighbours-garbage.md)
 - [A large cluster refused a graph that `plan` accepted](bugs/memory/large-cluster-refuses-what-plan-accepts.md)
 - [A large input had too many splits for one message](bugs/memory/large-input-has-too-many-splits.md)
+- [A large value lost other keys of a spilled table](bugs/memory/large-value-loses-other-keys-of-a-spilled-table.md)
 - [A layout that seemed to fit filled the heap](bugs/memory/layout-that-seems-to-fit-fills-heap.md)
 - [A leak in one job fails a steady job that has borrowed from it](bugs/memory/leak-in-lender-fails-steady-borrower.md)
 - [leiden asked for workers that could not help with a hub](bugs/memory/leiden-asks-for-workers-that-cannot-help-with-a-hub.md)
 - [leiden ran out of the heap that plan gave](bugs/memory/leiden-runs-out-of-the-heap-that-plan-gave.md)
+- [One job's history ran every controller out of memory](bugs/memory/long-history-runs-every-controller-out-of-memory.md)
 - [Records of small blocks filled the heap](bugs/memory/many-edges-fill-heap-with-block-records.md)
 - [Many partitions filled the heap while loading](bugs/memory/many-partitions-fill-heap-while-loading.md)
 - [Millions of seeds filled the heap](bugs/memory/many-seeds-fill-heap.md)
 - [The first check of memory refused graphs that fit](bugs/memory/memory-check-refuses-graphs-that-fit.md)
 - [One lost worker of ten failed a growing job for memory](bugs/memory/one-lost-worker-of-ten-fails-growing-job.md)
 - [More than 2^31 edges of one vertex or partition overflowed](bugs/memory/over-two-billion-edges-overflow.md)
+- [A table whose values change in every round takes over ten times its size on disk](bugs/memory/overwritten-table-takes-over-ten-times-its-size-on-disk.md)
 - [After a drain, a job's own lack of memory was waited for](bugs/memory/own-memory-bug-waits-after-a-drain.md)
 - [`pagerank --start` filled the heap](bugs/memory/pagerank-start-fills-heap.md)
 - [plan left out memory without saying so](bugs/memory/plan-leaves-out-memory.md)
 - [Each report of progress measured every partition](bugs/memory/progress-reports-measure-every-partition.md)
+- [Published centroids made the cluster refuse every job](bugs/memory/published-centroids-make-the-cluster-refuse-every-job.md)
 - [Renumbering beyond the heap all but hung](bugs/memory/renumbering-beyond-the-heap-all-but-hangs.md)
 - [Renumbering a saved graph read the disk for each link](bugs/memory/renumbering-reads-disk-for-each-link.md)
 - [The reports of a load's splits outgrew a message](bugs/memory/reports-of-splits-outgrow-a-message.md)
 - [A reused executor kept the last job's memory](bugs/memory/reused-executor-keeps-last-jobs-memory.md)
+- [A reused executor outgrew an ordinary memory budget](bugs/memory/reused-executor-outgrows-an-ordinary-memory-budget.md)
+- [A round of puts ran out of memory instead of spilling](bugs/memory/round-of-puts-runs-out-of-memory-instead-of-spilling.md)
 - [Changes to a saved graph with names filled every heap](bugs/memory/saved-graph-changes-fill-every-heap.md)
+- [The second build of a graph ran out of memory](bugs/memory/second-build-of-a-graph-runs-out-of-memory.md)
+- [Several tables did not spill, and ran out of memory](bugs/memory/several-tables-do-not-spill-and-run-out-of-memory.md)
 - [A job that had fitted failed for memory when workers were away](bugs/memory/short-pause-fails-job-that-fills-memory.md)
 - [A job with a reduced heap failed, though it could have had the whole heap](bugs/memory/smaller-heap-fails-serving-job-in-first-load.md)
 - [More memory made a graph with uneven vertices fail](bugs/memory/uneven-vertices-refused-with-more-memory.md)
+- [Parquet with usual row groups ran the load out of heap](bugs/memory/usual-parquet-row-groups-run-the-load-out-of-heap.md)
+- [Values of a few megabytes ran a spilling table out of memory](bugs/memory/values-of-a-few-megabytes-run-a-spilling-table-out-of-memory.md)
 - [A wide table of many files exhausted the driver](bugs/memory/wide-table-of-many-files-exhausts-the-driver.md)
 
 ## Bugs: [The programming model and the bundled jobs](bugs/model/README.md)
@@ -992,6 +1082,7 @@ This page is written by journal/make-index.
 - [`--overwrite` waited for each lost block of the old output](bugs/output/overwrite-waits-for-each-lost-block-of-the-old-output.md)
 - [`./tessera package DIR` deleted what any `lib/files.txt` listed](bugs/output/package-deletes-listed-files.md)
 - [Parquet output held strings that are not UTF-8](bugs/output/parquet-output-with-invalid-utf8.md)
+- [A part that was written after a caught disk error was kept](bugs/output/part-written-after-a-caught-disk-error-is-kept.md)
 - [Some commits knew their moved parts only by name and length](bugs/output/parts-known-only-by-name-and-length.md)
 - [A recovered pass mixed two versions of a table](bugs/output/recovered-pass-mixes-two-versions-of-a-table.md)
 - [A restored job replaced a later output](bugs/output/restored-job-replaces-a-later-output.md)
@@ -1005,11 +1096,15 @@ This page is written by journal/make-index.
 
 ## Bugs: [HDFS and S3](bugs/stores/README.md)
 
+- [An abandoned change of store marked the present one as left](bugs/stores/abandoned-change-of-store-marks-the-present-store-as-left.md)
 - [A store that could not be read passed for a damaged one](bugs/stores/absent-datanodes-pass-for-a-damaged-store.md)
+- [Accepting a store that was left started an empty cluster](bugs/stores/accepting-a-left-store-starts-an-empty-cluster.md)
 - [Another store lifted the fence of replaced controllers](bugs/stores/another-store-lifts-the-fence-of-replaced-controllers.md)
 - [Another store lifted the fence](bugs/stores/another-store-lifts-the-fence.md)
 - [A backup that was paused in its commit destroyed a later backup](bugs/stores/backup-paused-in-its-commit-destroys-a-later-backup.md)
+- [A backup to S3 deleted objects named like its data](bugs/stores/backup-to-s3-deletes-files-named-data.md)
 - [A backup's manifest could have one copy on HDFS](bugs/stores/backups-manifest-has-too-few-copies.md)
+- [A brief outage of S3 let restored controllers drop updates](bugs/stores/brief-s3-outage-lets-restored-controllers-drop-updates.md)
 - [The check of a store's copy was reused for other segments](bugs/stores/check-of-a-copy-is-reused-for-other-segments.md)
 - [A column that is saved in one store is lost with the workers if its graph's other store has gone](bugs/stores/column-in-a-new-store-is-lost-with-the-old-one.md)
 - [A copy of a cluster deleted the original's checkpoints](bugs/stores/copy-of-a-cluster-deletes-the-originals-checkpoints.md)
@@ -1018,7 +1113,11 @@ This page is written by journal/make-index.
 - [A drain waited for a store that was down](bugs/stores/drain-waits-for-a-store-that-is-down.md)
 - [An emptied store stopped an upgraded job](bugs/stores/emptied-store-stops-an-upgraded-job.md)
 - [An erased store stayed "current"](bugs/stores/erased-store-stays-current.md)
+- [A credential helper that failed for a moment failed the job](bugs/stores/failing-credential-helper-fails-a-job-on-s3.md)
 - [A store that came and went cost a batch job its checkpoint](bugs/stores/flapping-store-costs-a-batch-checkpoint.md)
+- [A former store kept records that passed for the latest](bugs/stores/former-store-keeps-records-that-pass-for-the-latest.md)
+- [A full bucket passed for a forbidden one](bugs/stores/full-s3-quota-passes-for-forbidden.md)
+- [A full store freed nothing after a change of leader](bugs/stores/full-store-frees-nothing-after-a-change-of-leader.md)
 - [A checkpoint on HDFS was saved with one copy](bugs/stores/hdfs-checkpoint-is-saved-with-one-copy.md)
 - [HDFS confirmed backups and updates with two copies](bugs/stores/hdfs-confirms-two-copies.md)
 - [One file under two names counted twice](bugs/stores/hdfs-file-under-two-names-counts-twice.md)
@@ -1027,16 +1126,33 @@ This page is written by journal/make-index.
 - [A silent DataNode stalled erasure-coded input again and again](bugs/stores/hdfs-silent-datanode-stalls-erasure-coded-input.md)
 - [An HDFS file that was never closed was read in part](bugs/stores/hdfs-unclosed-file-is-read-in-part.md)
 - [With one of three DataNodes down, only HDFS's superuser could save](bugs/stores/hdfs-user-cannot-save-with-one-datanode-down.md)
+- [An heir that changed its store lifted the fence](bugs/stores/heir-that-changes-its-store-lifts-the-fence.md)
+- [An heir that was given an earlier store halted for good](bugs/stores/heir-that-is-given-an-earlier-store-halts-for-good.md)
+- [A hesitant return to a former store halted the cluster for good](bugs/stores/hesitant-return-to-a-former-store-halts-the-cluster-for-good.md)
+- [A jar that the store lost was not written again](bugs/stores/jar-that-the-store-loses-is-not-written-again.md)
+- [A job was listed as done before the store had its publication](bugs/stores/job-is-listed-as-done-before-the-store-has-its-publication.md)
 - [A killed backup filled its deleted directory again](bugs/stores/killed-backup-refills-the-deleted-directory.md)
 - [A late delete could remove a later output on some S3 stores](bugs/stores/late-delete-on-a-store-without-conditions.md)
 - [A short outage used up a job's attempts](bugs/stores/late-hdfs-after-power-loss-fails-job.md)
+- [A late store let restored controllers serve old data](bugs/stores/late-store-lets-restored-controllers-serve-old-data.md)
+- [A leader that died as its store was renamed fenced its own cluster](bugs/stores/leader-that-dies-as-its-store-is-renamed-fences-its-own-cluster.md)
+- [The read lease outlasted a suspended machine](bugs/stores/lease-outlasts-a-suspended-machine.md)
 - [A jar that was lost from `--checkpoints` was never saved again](bugs/stores/lost-jar-in-checkpoints-is-never-saved-again.md)
 - [A move waited 30 s for a store that it did not need](bugs/stores/move-waits-for-a-silent-store.md)
+- [A cluster that had been moved by copying never took its records back](bugs/stores/moved-cluster-never-takes-its-records-back.md)
+- [Nine elections in an outage stopped the start from the store](bugs/stores/nine-elections-in-an-outage-stop-the-start-from-the-store.md)
+- [Old controllers that left a store deleted its later records](bugs/stores/old-controllers-that-leave-a-store-delete-its-later-records.md)
 - [One worker without the store stopped all updates](bugs/stores/one-worker-without-the-store-stops-all-updates.md)
 - [A replaced cluster took another file system for its store, and answered stale reads](bugs/stores/other-file-system-passes-for-the-store.md)
+- [Lost or old owners' files misled an heir](bugs/stores/owners-that-the-store-loses.md)
 - [A paused backup replaced a later one](bugs/stores/paused-backup-replaces-a-later-backup.md)
 - [`plan` exited with 1 for a mistyped bucket](bugs/stores/plan-exits-with-1-for-mistyped-bucket.md)
+- [Reading a jar back held up all updates](bugs/stores/reading-jars-back-stalls-all-updates.md)
+- [Records whose block HDFS had lost were not written again](bugs/stores/records-whose-block-hdfs-loses-are-not-written-again.md)
+- [A refused start from the store fenced the cluster](bugs/stores/refused-start-from-the-store-fences-the-cluster.md)
+- [A cluster that may have been replaced gave a new job its old versions](bugs/stores/replaced-cluster-gives-a-new-job-an-old-version.md)
 - [Controllers that had been replaced took the records back](bugs/stores/replaced-controllers-take-the-records-back.md)
+- [One request that never ended stopped the records for good](bugs/stores/request-for-the-records-never-ends.md)
 - [A restored job forgot its inferred options](bugs/stores/restore-forgets-inferred-options.md)
 - [A restore made a directory outside --checkpoints](bugs/stores/restore-makes-a-directory-outside-checkpoints.md)
 - [`restore` waited for a mistyped bucket in `--checkpoints`](bugs/stores/restore-waits-for-mistyped-checkpoints-bucket.md)
@@ -1055,14 +1171,23 @@ This page is written by journal/make-index.
 - [On S3, a very late request could have a commit given up](bugs/stores/s3-late-put-gives-up-a-commit.md)
 - [One "NoSuchBucket" in a listing left out input](bugs/stores/s3-no-such-bucket-drops-input.md)
 - [One stray 404 from S3 left out input, or left old parts in an output](bugs/stores/s3-stray-404-drops-input.md)
+- [A second upgrade took the records of the first](bugs/stores/second-upgrade-takes-the-records-of-the-first.md)
+- [A service read a version that had long been replaced](bugs/stores/service-reads-a-long-replaced-version-while-a-change-waits-for-the-store.md)
 - [A serving job failed although its store had everything](bugs/stores/serving-job-fails-though-its-store-is-current.md)
 - [A silent store held up a backup to another place](bugs/stores/silent-store-holds-up-a-backup-to-another-place.md)
+- [A slow former store lifted the fence](bugs/stores/slow-former-store-lifts-the-fence.md)
+- [One stalled upload to S3 stopped all updates](bugs/stores/stalled-upload-to-s3-stops-all-updates-for-good.md)
+- [A start from the store never ended beside a copy's records](bugs/stores/start-from-the-store-never-ends-beside-a-copys-records.md)
+- [Stopping a replaced YARN cluster deleted its heir's store](bugs/stores/stopping-a-replaced-yarn-cluster-deletes-its-heirs-store.md)
 - [The store dropped a column before it had the next](bugs/stores/store-drops-a-column-before-it-has-the-next.md)
 - [The store's copy lay under the leader's bare mount point](bugs/stores/store-is-a-bare-mount-point-of-the-leader.md)
 - [A store that was put back under a running cluster](bugs/stores/store-is-put-back-under-its-records.md)
 - [Two sets of controllers of one cluster could both lead](bugs/stores/store-is-put-back-under-replaced-controllers.md)
+- [A store whose URI ended in a slash could not be started from](bugs/stores/store-uri-with-a-final-slash-cannot-be-started-from.md)
 - [A column in the store was lost with its graph, which was not](bugs/stores/stored-column-is-lost-with-its-unstored-graph.md)
+- [A submission waited without limit while its job ran](bugs/stores/submission-waits-without-limit-while-its-job-runs.md)
 - [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
+- [A commit never finished on a store that throttles](bugs/stores/throttled-commit-on-s3-never-finishes.md)
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)
 - [An upgrade can bind a job's store to a bare mount point](bugs/stores/upgrade-binds-the-store-to-a-bare-mount-point.md)
 - [The upgrade gave no store to a job that began under 0.1.0, nor to a batch job](bugs/stores/upgrade-gives-no-store-to-a-job-of-0.1.0.md)

@@ -31,6 +31,8 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - **The controllers' budget,** by reading: a restore is not counted against it, and nothing is refused for a manifest's growth. A cluster that is over it at its upgrade must drop a table. A new leader needs room in the store for its own copy of every jar.
 - **The frontier,** by reading: receipts take up to 3 MB of heap for each partition, which nothing counts. A worker that takes over partitions takes their leases whatever its room. A paused gateway's renewal does not look at a queue's delay. An export of an idle frontier says `leased` for terms that have ended.
 - **Seen once,** on a busy machine: `import --graph` with 1,024 columns over 1,200 partitions had not ended after 100 s on one worker. By reading, all of a column's parts are sorted for each partition.
+- **Records and copies,** by reading: a change of store during an import's 32 s can halt the cluster as replaced. A write that was given up may later delete a newer job's jar from the store, until the audit finds that. The audit reads up to 32 jars at once. After a change of leader, a drained worker that restarts can pass for a lost one's replacement.
+- **Input, seen once each:** targets joined by a literal `\n` become one page. Ids of vectors that repeat three times are a dimension. `delta-00041` and `delta-00042` add up as changes.
 - **The core,** by reading: a mailbox's damaged file passes for a holder's error in a checkpoint. A built graph's dense segments stay on the heap while it reloads. A worker that misses both a failure and its resume keeps the names of deleted parts. **Seen once each:** a lack of memory in the combiner with two workers left, and in a round with a heap of 96 MB after two pauses.
 - **Tables of other programs,** by reading: after a rename in Iceberg, a new column of the old name could be filled from old files that the name mapping lacks. A Delta table that is put back from a backup keeps its id, so `--changes-since` cannot tell. A Delta column that was widened from date to timestamp is cast as a date in its older files.
 - **Python,** by reading: `wait()` on a failed job deletes its staged frame, so `resume()` cannot load it. `get` refuses a key whose escaped form is over 50 KiB. A running client learns of added controllers only from its file.
