@@ -663,6 +663,7 @@ This page is written by journal/make-index.
 - [`--changes-since` missed that an Iceberg table was replaced](bugs/input/changes-since-misses-that-iceberg-table-was-replaced.md)
 - [`--changes-since` refused an overwrite that only adds](bugs/input/changes-since-refuses-overwrite-that-only-adds.md)
 - [Changes without the column of --where were dropped](bugs/input/changes-without-the-column-of-where-are-dropped.md)
+- [A colon after an id costs the first dimension](bugs/input/colon-after-an-id-costs-the-first-dimension.md)
 - [A column named page swapped ids and values](bugs/input/column-named-page-swaps-ids-and-values.md)
 - [A comma in a later field hid the tabs](bugs/input/comma-in-a-later-field-hides-the-tabs.md)
 - [Commas in sources became the separator](bugs/input/commas-in-sources-become-the-separator.md)
@@ -844,6 +845,7 @@ This page is written by journal/make-index.
 - [An unusable base left links of WAT relative](bugs/input/unusable-base-of-wat-leaves-links-relative.md)
 - [An unusual header became a link](bugs/input/unusual-header-becomes-a-link.md)
 - [`S3://bucket/x` named a local directory](bugs/input/upper-case-scheme-names-a-directory.md)
+- [URLs joined by a wide comma become one page](bugs/input/urls-joined-by-a-wide-comma-become-one-page.md)
 - [UTF-16 that began beyond Latin-1 was read as garbage](bugs/input/utf16-beyond-latin1-is-read-as-garbage.md)
 - [Vectors with numbers in their ids were refused](bugs/input/vectors-with-numbers-in-their-ids-are-refused.md)
 - [A list of vertices was misread](bugs/input/vertex-list-is-misread.md)
@@ -1186,6 +1188,7 @@ This page is written by journal/make-index.
 - [A store whose URI ended in a slash could not be started from](bugs/stores/store-uri-with-a-final-slash-cannot-be-started-from.md)
 - [A column in the store was lost with its graph, which was not](bugs/stores/stored-column-is-lost-with-its-unstored-graph.md)
 - [A submission waited without limit while its job ran](bugs/stores/submission-waits-without-limit-while-its-job-runs.md)
+- [A table stays with a store that never took it](bugs/stores/table-stays-with-a-store-that-never-took-it.md)
 - [Three lost workers lost updates despite a store](bugs/stores/three-lost-workers-lose-updates-despite-a-store.md)
 - [A commit never finished on a store that throttles](bugs/stores/throttled-commit-on-s3-never-finishes.md)
 - [Two clusters shared a job's directory in the store](bugs/stores/two-clusters-share-a-jobs-directory-in-the-store.md)

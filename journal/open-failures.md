@@ -29,7 +29,7 @@ The bugs that have a test are in [the known issues](../README.md#known-issues). 
 - **Spilled tables,** by reading: their limit counts only hashed tables, and a manifest lists every piece.
   **Seen once,** in `bench/frontier/many` on one machine with `--memory 400m`: puts failed about a minute after a worker was killed, and the logs were lost. Eleven further kills held. [Two possible causes](decisions/frontier-on-disk.md#what-went-wrong) have been fixed since: a takeover's serial reads, and executors that were ended for their compiler's memory.
 - **The controllers' budget,** by reading: a restore is not counted against it, and nothing is refused for a manifest's growth. A cluster that is over it at its upgrade must drop a table. A new leader needs room in the store for its own copy of every jar.
-- **The frontier,** by reading: receipts take up to 3 MB of heap for each partition, which nothing counts. A worker that takes over partitions takes their leases whatever its room. A paused gateway's renewal does not look at a queue's delay. An export of an idle frontier says `leased` for terms that have ended.
+- **The frontier,** by reading: receipts take up to 3 MB of heap for each partition, which nothing counts. A worker that takes over partitions takes their leases whatever its room. A paused gateway's renewal does not look at a queue's delay. **Seen once,** on 0.4.0: the later URLs of one `PutURLs` stream were saved before the earlier. By reading, an export of an idle frontier says `leased` for terms that have ended.
 - **Seen once,** on a busy machine: `import --graph` with 1,024 columns over 1,200 partitions had not ended after 100 s on one worker. By reading, all of a column's parts are sorted for each partition.
 - **Records and copies,** by reading: a change of store during an import's 32 s can halt the cluster as replaced. A write that was given up may later delete a newer job's jar from the store, until the audit finds that. The audit reads up to 32 jars at once. After a change of leader, a drained worker that restarts can pass for a lost one's replacement.
 - **Input, seen once each:** targets joined by a literal `\n` become one page. Ids of vectors that repeat three times are a dimension. `delta-00041` and `delta-00042` add up as changes.

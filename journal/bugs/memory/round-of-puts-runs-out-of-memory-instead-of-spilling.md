@@ -6,7 +6,7 @@ Date: 2027-01-10. Status: fixed.
 
 **Cause.** The collector gives a large array whole regions. That waste was counted as if all pending writes lay in 64 arrays, but puts, removals and rows each lie in one.
 
-**Fix.** Each kind of write is counted by its own number of arrays.
+**Fix.** Each kind of write is counted by its own number of arrays. That alone left the case failing: all maps doubled between two counts. A map of puts or removals is now counted as it doubles.
 
 **Test.** `SpillTest.pendingWritesCountAsTheRegionsThatTheyTake`, and the case of this name.
 

@@ -38,12 +38,11 @@ public final class Fill {
     var call = URLFrontierGrpc.newBlockingV2Stub(channel).putURLs();
     for (int i = 0; i < count; i++) {
       call.write(item.apply(URLInfo.newBuilder().setUrl("http://host" + i % 6 + "/" + i).build()).build());
-    }
-    call.halfClose();
-    for (int i = 0; i < count; i++) {
+      // One at a time, since the batches of a stream may be saved in any order.
       if (call.read().getStatus() != AckMessage.Status.OK) {
         throw new IllegalStateException("the frontier refused a URL");
       }
     }
+    call.halfClose();
   }
 }

@@ -52,7 +52,7 @@ final class BatchDoubts {
               // Hive, BigQuery and TensorFlow pad their counts. The rest are of DuckDB, Snowflake,
               // Redshift and split.
               + "|(?<![\\da-z]|(?<!\\d)\\d{4}[-_.]?\\d\\d[-_.]?\\d\\d.)(?:00\\d{4,}|0\\d{4}(?!\\d))(?:_\\d$)?"
-              + "|(?<=^data)_(?:0|[1-9]\\d{0,2})$|(?<=^data)_[1-9]\\d?_(?:\\d_\\d|0_\\d+)$|(?<!\\d)_0_\\d_\\d+$|^\\d{4}(?=_part_\\d)|(?<=^x)(?:\\d+|[a-z]{2})$");
+              + "|(?<=^data)_(?:0|[1-9]\\d{0,2})$|(?<!\\d)_0_\\d_\\d+$|^0\\d{3}(?=_part_\\d)|(?<=^x)(?:\\d+|[a-z]{2})$");
 
   /** Stands for such a number. No name has it. */
   private static final String ANY_PART = "\1";

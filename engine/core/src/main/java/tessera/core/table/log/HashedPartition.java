@@ -225,10 +225,11 @@ public final class HashedPartition extends LogPartition implements NumberPartiti
 
   @Override
   public synchronized void remove(long[] keys, int count) {
+    long before = removals.bytes();
     for (int i = 0; i < count; i++) {
       addRemoval(keys[i]);
     }
-    took((long) count * entry.length);
+    took((long) count * entry.length + removals.bytes() - before);
   }
 
   private void addRemoval(long key) {
@@ -241,10 +242,12 @@ public final class HashedPartition extends LogPartition implements NumberPartiti
     LongMap greatest =
         Objects.requireNonNullElseGet(puts, () -> new LongMap(LongMap.Use.PUTTING, width));
     puts = greatest;
+    long before = greatest.bytes();
     for (int i = 0; i < count; i++) {
       greatest.putIfGreater(entries, i * (1 + width), merger);
     }
-    took((long) count * entry.length);
+    // The maps of all partitions double at about the same time, so each is counted as it does.
+    took((long) count * entry.length + greatest.bytes() - before);
   }
 
   private void drainPuts(ObjIntConsumer<long[]> sink) {
