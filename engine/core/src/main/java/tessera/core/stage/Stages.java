@@ -266,10 +266,13 @@ public final class Stages {
 
   /**
    * Deletes the results of plans that were given up: those of stages that this epoch never used.
-   * Mere summaries are not worth a step.
+   * Summaries alone are not worth a step.
    */
   public void dropUnused() {
-    drop(stage -> !used.containsKey(stage) && holdings.hasDataOf(stage));
+    LongPredicate unused = stage -> !used.containsKey(stage);
+    if (holdings.stages().stream().filter(unused::test).anyMatch(holdings::hasDataOf)) {
+      drop(unused);
+    }
   }
 
   /** Counts a stage, and all that it reads, as used by this epoch. */
